@@ -2,17 +2,22 @@
 
 import asyncio
 import json
+import os
 import subprocess
 from contextlib import closing, contextmanager
+from pathlib import Path
 
+from lattice_exchange.objects.directory import DirectoryBackend
+from lattice_exchange.objects.single import SingleObjectStore
 from lattice_exchange.recovery import archiver
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import read_snapshot
 from lattice_exchange.recovery.ledger_verification import verify_saved_store, verify_store
 from lattice_exchange.recovery.restore import restore_store
 from lattice_exchange.recovery.stored_references import ReferenceChecker
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.replication.installation import install_package
+from lattice_exchange.store.sqlite import SqliteStore
 
 SEAWEEDFS_VERSION = "4.18"
 BUCKET_NAME = "lattice"
@@ -21,12 +26,27 @@ _ACCESS_KEY, _SECRET_KEY = "test-access-key", "test-secret-key"
 
 
 def open_backup(location, until=None):
-    return read_snapshot(open_objects(location), until)
+    return read_snapshot(open_archive(location), until)
+
+
+def open_objects(store):
+    """Return the objects beside a SQLite `store`. Other stores of tests have no groups."""
+    is_sqlite = isinstance(store, SqliteStore)
+    path = Path(f"{store._path}.objects") if is_sqlite else Path(os.devnull, "objects")
+    return SingleObjectStore(DirectoryBackend(path))
+
+
+async def open_archiver(store, backend):
+    return await archiver.Archiver.open(store, open_objects(store), backend)
+
+
+async def update_archive(store, backend, **options):
+    return await archiver.write_backup(store, open_objects(store), backend, **options)
 
 
 async def write_backup(store, location):
     """Bring the archive at `location` up to date, and return its verification report."""
-    snapshot = await archiver.write_backup(store, open_objects(location))
+    snapshot = await update_archive(store, open_archive(location))
     return await asyncio.to_thread(verify_saved_store, snapshot)
 
 

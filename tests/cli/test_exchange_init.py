@@ -31,7 +31,9 @@ def initialize_node(tmp_path):
         return call_lattice(*arguments, *options)
 
     store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
-    assert run_command("node-0", *store_option, "--api-port", "9443").returncode == 0
+    assert (
+        run_command("node-0", *store_option, "--api-port", "9443", "--no-archive").returncode == 0
+    )
     return run_command
 
 
@@ -203,7 +205,9 @@ def test_short_operator_key_is_refused_for_the_first_node(tmp_path, key_length):
     MarketKeys.load_or_create(tmp_path / "keys")
     (tmp_path / "keys" / "operator-api-key").write_text(key_length * "k")
 
-    result = call_lattice("exchange", "init", "node-0", "--directory", tmp_path, "--host", "node0")
+    result = call_lattice(
+        "exchange", "init", "node-0", "--directory", tmp_path, "--host", "node0", "--no-archive"
+    )
 
     assert "at least 32 characters" in result.stderr
     assert list(tmp_path.rglob("config.toml")) == []
@@ -298,3 +302,17 @@ def test_derivation_key_that_is_the_root_key_is_replaced_once(initialize_node, t
 
     assert len(contents) == 1
     assert (keys / "signing.key").read_bytes() not in contents
+
+
+def test_new_market_needs_an_archive_or_its_explicit_omission(tmp_path):
+    def run_init(node_id, *options):
+        arguments = (node_id, "--directory", tmp_path, "--host", "node0", *options)
+        return call_lattice("exchange", "init", *arguments)
+
+    archive_option = ("--archive", tmp_path / "archive")
+
+    assert "--no-archive" in run_init("node-0").stderr
+    assert "contradicts" in run_init("node-0", "--no-archive", *archive_option).stderr
+    assert list(tmp_path.iterdir()) == []
+    assert run_init("node-0", *archive_option).returncode == run_init("node-1").returncode == 0
+    assert "contradicts" in run_init("node-2", "--no-archive").stderr

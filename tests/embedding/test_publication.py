@@ -217,7 +217,9 @@ def test_label_of_windows_1252_needs_its_encoding(client):
 def test_backup_restores_the_encoder_and_verification_finds_a_lost_chunk(cluster, directory):
     config_file = next(x.config_file for x in cluster.state.processes if x.role == "exchange")
     run_lattice("ledger", "backup", "--config", config_file, "--output", "backup")
-    call_lattice("exchange", "init", "new", "--directory", "restored", "--host", "localhost")
+    call_lattice(
+        "exchange", "init", "new", "--no-archive", "--directory", "restored", "--host", "localhost"
+    )
     options = ("--config", "restored/nodes/new/config.toml")
     run_lattice("ledger", "restore", "backup", *options)
 

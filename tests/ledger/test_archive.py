@@ -13,14 +13,14 @@ import pytest
 
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.recovery import archiver, loading
+from lattice_exchange.recovery import loading
 from lattice_exchange.recovery.archive import capture, runs, writer
 from lattice_exchange.recovery.archive.commits import (
     CommitConflictError,
     build_commit_name,
     describe_gaps,
 )
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.objects import DamagedArchiveError, DirectoryObjects
 from lattice_exchange.recovery.archive.snapshot import load_snapshot
 from lattice_exchange.recovery.history import compare_with_archive, find_archive_progress
@@ -36,7 +36,15 @@ from lattice_exchange.store.mongodb_store import changes as mongodb_changes
 from lattice_exchange.store.mongodb_store import store as mongodb
 from lattice_exchange.store.runtime_rows import RUNTIME_PREFIXES
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import BUCKET_NAME, open_backup, restore_backup, run_s3_server, write_backup
+from testing.archives import (
+    BUCKET_NAME,
+    open_archiver,
+    open_backup,
+    restore_backup,
+    run_s3_server,
+    update_archive,
+    write_backup,
+)
 from testing.cli import call_lattice
 from testing.waiting import await_with_timeout, wait_until
 from tests.ledger import test_service
@@ -71,7 +79,7 @@ def location(request, tmp_path, monkeypatch):
         monkeypatch.delenv(name)
     for name, value in request.getfixturevalue("s3_variables").items():
         monkeypatch.setenv(name, value)
-    objects = open_objects(f"s3://{BUCKET_NAME}/{tmp_path.name}")
+    objects = open_archive(f"s3://{BUCKET_NAME}/{tmp_path.name}")
 
     def is_writable():
         with suppress(LatticeError):
@@ -111,7 +119,7 @@ async def run_command(*arguments):
 @asynccontextmanager
 async def follow_store(store, objects, configured_location=None):
     """Run an archiver, and yield a function that waits until it has a journal entry."""
-    follower = await archiver.Archiver.open(store, objects)
+    follower = await open_archiver(store, objects)
     task = asyncio.create_task(follower.follow_store(configured_location))
 
     async def wait_for_entry(sequence):
@@ -139,7 +147,7 @@ async def test_every_commit_under_load_is_a_consistent_ledger(ledger, store, tmp
             if index >= 3:  # The earlier payments overlap the first scan.
                 await wait_for_entry(payment.hold_sequence)
 
-    async with follow_store(store, objects := open_objects(tmp_path / "a")) as wait_for_entry:
+    async with follow_store(store, objects := open_archive(tmp_path / "a")) as wait_for_entry:
         _, live_report = await asyncio.gather(make_payments(), verify_store(store))
         await wait_for_entry((await ledger.get_head()).journal_sequence)
 
@@ -176,7 +184,7 @@ async def test_archive_equals_the_store_after_crashes_and_a_trimmed_log(
         ]
         await store.write_documents(puts, keys[1::2])
         with suppress(OSError):
-            snapshot = await archiver.write_backup(store, objects)
+            snapshot = await update_archive(store, objects)
             expected_states[snapshot.archived_at] = await read_data(store)
     await store.close()
 
@@ -277,8 +285,8 @@ async def test_commands_restore_the_end_or_an_earlier_time(store, location, tmp_
 
 async def test_only_one_of_two_archivers_writes_each_commit(spare_store, location):
     await write_backup(spare_store, location)
-    store, objects = spare_store, open_objects(location)
-    first, second = [await archiver.Archiver.open(store, objects) for _ in range(2)]
+    store, objects = spare_store, open_archive(location)
+    first, second = [await open_archiver(store, objects) for _ in range(2)]
     await record_deposits(spare_store, "first")
     expected_digest = (await first.update_archive()).digest
 
@@ -357,7 +365,7 @@ async def test_gap_is_refused_and_the_state_before_it_restores(spare_store, tmp_
     commit_path = path / build_commit_name(3)
     if damage == "deletion":
         commit_path.unlink()
-        assert list(describe_gaps(open_objects(path))) == ["the archive lacks commits 3 to 3"]
+        assert list(describe_gaps(open_archive(path))) == ["the archive lacks commits 3 to 3"]
     elif damage == "truncation":
         commit_path.write_bytes(commit_path.read_bytes()[:-1])
     else:
@@ -394,7 +402,7 @@ async def test_archiver_stops_when_its_archive_or_its_store_is_replaced(spare_st
     ]:
         await record_deposits(spare_store, message)
         sequence = (await Ledger(spare_store).get_head()).journal_sequence
-        objects = open_objects(tmp_path / name)
+        objects = open_archive(tmp_path / name)
         async with follow_store(spare_store, objects, objects.location) as wait_for_entry:
             await wait_for_entry(sequence)
             remove_files()
@@ -404,7 +412,7 @@ async def test_archiver_stops_when_its_archive_or_its_store_is_replaced(spare_st
 
 async def test_idle_archiver_notices_another_writer_and_lowers_no_marker(spare_store, tmp_path):
     async with follow_store(
-        spare_store, open_objects(path := tmp_path / "archive")
+        spare_store, open_archive(path := tmp_path / "archive")
     ) as wait_for_entry:
         await wait_for_entry(0)
         with suppress(CommitConflictError):

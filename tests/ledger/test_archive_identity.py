@@ -15,12 +15,18 @@ from lattice_exchange.objects import bucket
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.recovery import archiver
 from lattice_exchange.recovery.archive import writer
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.objects import DamagedArchiveError
 from lattice_exchange.recovery.history import find_archive_progress
 from lattice_exchange.recovery.identity import read_saved_identity, read_store_identity
 from lattice_exchange.store.archive_markers import NODES_ARCHIVE_KEY
-from testing.archives import open_backup, restore_backup, write_backup
+from testing.archives import (
+    open_archiver,
+    open_backup,
+    restore_backup,
+    update_archive,
+    write_backup,
+)
 from tests.ledger import test_service
 from tests.ledger.test_archive import follow_store, record_deposits
 
@@ -29,7 +35,7 @@ spare_store = test_service.spare_store
 
 
 async def run_one_heartbeat(store, path, configured_location=None):
-    follower = await archiver.Archiver.open(store, open_objects(path))
+    follower = await open_archiver(store, open_archive(path))
     follower._writer.merge_runs = Mock(side_effect=InterruptedError)
     with suppress(InterruptedError):
         await follower.follow_store(configured_location)
@@ -51,7 +57,7 @@ async def test_accepted_loss_does_not_archive_another_store(store, spare_store, 
     await write_backup(store, path := tmp_path / "archive")
 
     with pytest.raises(LatticeError, match="of another market"):
-        await archiver.write_backup(spare_store, open_objects(path), accepts_data_loss=True)
+        await update_archive(spare_store, open_archive(path), accepts_data_loss=True)
 
 
 @pytest.mark.parametrize("origin", ["current", "release_0_4_0", "restored"])
@@ -77,7 +83,7 @@ async def test_absent_archive_of_the_nodes_is_not_started_again(
             await call(store, path)
     assert path.exists() == has_other_archive
 
-    await archiver.write_backup(store, open_objects(path), accepts_data_loss=True)
+    await update_archive(store, open_archive(path), accepts_data_loss=True)
     await run_one_heartbeat(store, path)
 
 
@@ -97,7 +103,7 @@ async def test_commit_into_an_emptied_location_confirms_nothing(
     monkeypatch.setattr(writer, "_MAX_TAIL_COMMIT_COUNT", tail_commit_count)
     monkeypatch.setattr(archiver, "_HEARTBEAT_INTERVAL_SECONDS", 3600.0)
     await record_deposits(store, "first")
-    async with follow_store(store, open_objects(path := tmp_path / "a")) as wait_for_entry:
+    async with follow_store(store, open_archive(path := tmp_path / "a")) as wait_for_entry:
         await wait_for_entry(1)
         path.rename(tmp_path / "unmounted")
         await record_deposits(store, "second")
@@ -141,7 +147,7 @@ async def test_conflict_of_the_bucket_is_not_taken_for_a_stored_object(monkeypat
     client = Mock(put=put_object, get=stored.get, head=stored.head)
     monkeypatch.setattr(bucket, "S3Store", Mock(from_url=Mock(return_value=client)))
     monkeypatch.setattr(bucket, "_CONFLICT_BACKOFF_SECONDS", 0.0)
-    objects = open_objects("s3://bucket/market")
+    objects = open_archive("s3://bucket/market")
 
     if conflict_count == 1:
         assert objects.get_content(objects.put_content(b"page")) == b"page"

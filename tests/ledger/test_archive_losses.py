@@ -11,11 +11,11 @@ from typer.testing import CliRunner
 
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.recovery import archiver, daemon
+from lattice_exchange.recovery import daemon
 from lattice_exchange.recovery.archive.commits import build_commit_name
 from lattice_exchange.recovery.archive.writer import ArchiveWriter
 from lattice_exchange.recovery.history import compare_with_archive, find_archive_progress
-from testing.archives import open_backup, write_backup
+from testing.archives import open_backup, update_archive, write_backup
 from tests.ledger.test_archive import record_deposits, select_data, write_config
 
 pytestmark = [pytest.mark.anyio, pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)]
@@ -39,7 +39,7 @@ async def test_store_that_is_emptied_row_by_row_is_not_followed(store, tmp_path,
 
     assert select_data(open_backup(path).iterate_documents()) == expected_documents
     assert len(await compare_with_archive(store, str(path))) == 1
-    await archiver.write_backup(store, open_backup(path).objects, accepts_data_loss=True)
+    await update_archive(store, open_backup(path).backend, accepts_data_loss=True)
     assert await compare_with_archive(store, str(path)) == []
 
 

@@ -15,14 +15,19 @@ from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.recovery import archiver, daemon
 from lattice_exchange.recovery.archive.commits import CommitConflictError
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import find_saved_document
 from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.recovery.restore_marker import require_finished_restore
 from lattice_exchange.store.archive_markers import PROGRESS_KEY, ArchiveProgress
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import open_backup, restore_backup, write_backup
+from testing.archives import (
+    open_backup,
+    restore_backup,
+    update_archive,
+    write_backup,
+)
 from testing.waiting import await_with_timeout
 from tests.ledger import test_service
 from tests.ledger.test_archive import follow_store, read_data, record_deposits, write_config
@@ -83,12 +88,12 @@ async def test_backup_succeeds_if_a_running_archiver_wins_every_commit(
         raise CommitConflictError("archive")
 
     await record_deposits(store, "first")
-    async with follow_store(store, open_objects(path := tmp_path / "a")) as wait_for_first:
+    async with follow_store(store, open_archive(path := tmp_path / "a")) as wait_for_first:
         await wait_for_first(1)
         monkeypatch.setattr(archiver.Archiver, "update_archive", lose_commit)
         await store.put_document("task/b/t", b"rows")
 
-        snapshot = await archiver.write_backup(store, open_objects(path))
+        snapshot = await update_archive(store, open_archive(path))
 
     assert find_saved_document(snapshot, "task/b/t")
 

@@ -9,11 +9,16 @@ from contextlib import closing, suppress
 import pytest
 from structlog.testing import capture_logs
 
-from lattice_exchange.recovery import archiver
+from lattice_exchange.recovery import background_scrub
 from lattice_exchange.recovery.archive.commits import build_commit_name
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.objects import DamagedArchiveError
-from testing.archives import open_backup, restore_backup, write_backup
+from testing.archives import (
+    open_backup,
+    restore_backup,
+    update_archive,
+    write_backup,
+)
 from testing.waiting import wait_until
 from tests.ledger import test_archive
 from tests.ledger.test_archive import follow_store, read_data, record_deposits, select_data
@@ -58,7 +63,8 @@ async def test_backup_replaces_any_object_and_changes_none(store, tmp_path, is_d
 async def test_running_archiver_repairs_its_archive(
     store, spare_store, tmp_path, monkeypatch, target
 ):
-    monkeypatch.setattr(archiver, "_SCRUB_INTERVAL_SECONDS", 0.05)
+    rate = background_scrub._DIRECTORY_RATE._replace(pause_seconds=0.05)
+    monkeypatch.setattr(background_scrub, "_DIRECTORY_RATE", rate)
     files = await create_archive(store, path := tmp_path / "archive")
     file = {"index": files[0], "value": files[-1], "commit": path / build_commit_name(2)}[target]
     expected_documents = await read_data(store)
@@ -66,7 +72,7 @@ async def test_running_archiver_repairs_its_archive(
     def is_repaired():
         return find_archived_data(path) == expected_documents
 
-    async with follow_store(store, open_objects(path)) as wait_for_entry:
+    async with follow_store(store, open_archive(path)) as wait_for_entry:
         await wait_for_entry(2)
         file.write_bytes(b"damaged")
         await asyncio.to_thread(wait_until, is_repaired, "the archive is repaired")
@@ -79,13 +85,13 @@ async def test_running_archiver_repairs_its_archive(
 
 @use_sqlite
 async def test_archiver_logs_damage_that_it_finds_before_its_scrub(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(archiver, "scrub_snapshot", lambda snapshot: iter(()))
+    monkeypatch.setattr(background_scrub, "scrub_snapshot", lambda *_, **__: iter(()))
     for file in await create_archive(store, path := tmp_path / "archive"):
         file.unlink()
     await record_deposits(store, "third")
 
     with capture_logs() as entries:
-        async with follow_store(store, open_objects(path)) as wait_for_entry:
+        async with follow_store(store, open_archive(path)) as wait_for_entry:
             await wait_for_entry(3)
 
     assert [entry["event"] for entry in entries].count("archive_damaged") == 1
@@ -142,8 +148,8 @@ async def test_archiver_continues_after_a_damaged_recent_commit(
     if number == 4 and not is_deleted:  # The store has no marker of a backup's last commit.
         with pytest.raises(DamagedArchiveError, match="--accept-data-loss"):
             await write_backup(store, path)
-        await archiver.write_backup(store, open_objects(path), accepts_data_loss=True)
-    async with follow_store(store, open_objects(path)) as wait_for_entry:
+        await update_archive(store, open_archive(path), accepts_data_loss=True)
+    async with follow_store(store, open_archive(path)) as wait_for_entry:
         await wait_for_entry(4)
 
     assert find_archived_data(path) == await read_data(store)
@@ -152,10 +158,12 @@ async def test_archiver_continues_after_a_damaged_recent_commit(
 @use_sqlite
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the scrub finds a lost object")
 async def test_nothing_is_confirmed_on_a_damaged_archive(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(archiver, "scrub_snapshot", lambda snapshot: iter(()))  # Between passes.
+    monkeypatch.setattr(
+        background_scrub, "scrub_snapshot", lambda *_, **__: iter(())
+    )  # Between passes.
     files = await create_archive(store, path := tmp_path / "archive")
 
-    async with follow_store(store, open_objects(path)) as wait_for_entry:
+    async with follow_store(store, open_archive(path)) as wait_for_entry:
         await wait_for_entry(2)
         files[0].unlink()
         await record_deposits(store, "third")

@@ -21,7 +21,7 @@ from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.api_payments import PaymentLine, Receipt
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.recovery.archive.commits import build_commit_name
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.store.config import SqliteConfig
 from tests.ledger import test_restore_completeness
 from tests.ledger.test_archive import follow_store
@@ -141,7 +141,7 @@ class ModelledNodeMarket(ModelledMarket):
         path = self.directory / "archive"
         with self.monkeypatch.context() as patch:  # No thread may write after the cancellation.
             patch.setattr(asyncio, "to_thread", AsyncMock(side_effect=operator.call))
-            async with follow_store(self.store, open_objects(path)) as wait_for_entry:
+            async with follow_store(self.store, open_archive(path)) as wait_for_entry:
                 await wait_for_entry(1)  # Its progress makes this archive the nodes'.
         mounted = path.rename(self.directory / "unmounted")
         result = await invoke_command("archive", "--once", *self.config)

@@ -15,12 +15,11 @@ from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.recovery import archiver
 from lattice_exchange.recovery.archive import writer
 from lattice_exchange.recovery.archive.commits import build_commit_name
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import open_backup, write_backup
+from testing.archives import open_backup, update_archive, write_backup
 from tests.exchange.node.test_task_store import REQUEST, build_task
 from tests.ledger.test_archive import read_data, record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
@@ -159,10 +158,10 @@ async def test_lost_object_of_an_earlier_state_is_reported(open_store, tmp_path)
 async def test_backup_continues_exactly_if_the_restore_lost_nothing(open_store, tmp_path, has_loss):
     store = await open_store("old")
     await record_deposits(store, "first")
-    await archiver.write_backup(store, open_objects(tmp_path / "archive"))
+    await update_archive(store, open_archive(tmp_path / "archive"))
     if has_loss:
         await store.put_document("quote/b/q", b"")
-    await archiver.write_backup(store, open_objects(path := tmp_path / "nightly"))
+    await update_archive(store, open_archive(path := tmp_path / "nightly"))
     config = write_config(tmp_path, "new", archive="archive")
     assert (await invoke_command("restore", *config)).exit_code == 0
     await record_deposits(await open_store("new"), "second")

@@ -68,14 +68,14 @@ async def write_earlier_archive(store, east, path):
     """Append the commit with which release 0.5.0 adds `east` to an archive."""
     await write_backup(store, path)
     snapshot = open_backup(path)
-    rows = [create_row(snapshot.objects, x.key, x) for x in await east.scan_documents("")]
+    rows = [create_row(snapshot.backend, x.key, x) for x in await east.scan_documents("")]
     commit = msgspec.structs.replace(
         snapshot.commit,
         number=snapshot.commit.number + 1,
         previous_digest=snapshot.digest,
         stores={**snapshot.commit.stores, "east": StoreCommit("", [], rows)},
     )
-    write_commit(snapshot.objects, commit)
+    write_commit(snapshot.backend, commit)
 
 
 async def test_migration_resumes_after_a_crash_at_each_write(stores, tmp_path, monkeypatch):

@@ -227,7 +227,14 @@ def test_restore_has_both_schemas_and_verification_finds_a_lost_one(cluster, mov
     restored_file = tmp_path / "restored/nodes/new/config.toml"
     call_json("ledger", "backup", "--config", config_file, "--output", tmp_path / "backup")
     call_lattice(
-        "exchange", "init", "new", "--directory", tmp_path / "restored", "--host", "localhost"
+        "exchange",
+        "init",
+        "new",
+        "--no-archive",
+        "--directory",
+        tmp_path / "restored",
+        "--host",
+        "localhost",
     )
     call_json("ledger", "restore", tmp_path / "backup", "--config", restored_file)
 

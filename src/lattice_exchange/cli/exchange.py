@@ -48,8 +48,11 @@ def initialize_node(
     ] = None,
     archive: Annotated[
         str | None,
-        typer.Option(help="The directory or s3://BUCKET/PREFIX of `lattice ledger archive`."),
+        typer.Option(help="s3://BUCKET/PREFIX, or a directory on other disks than the store's."),
     ] = None,
+    declines_archive: Annotated[
+        bool, typer.Option("--no-archive", help="Accept that losing the store loses the ledger.")
+    ] = False,
     failure_domain: Annotated[
         str | None,
         typer.Option(help="The node's machine or site. Its disk then keeps heavy uploads."),
@@ -67,8 +70,15 @@ def initialize_node(
     config_file = directory / "nodes" / node_id / CONFIG_FILE_NAME
     if settings := _read_settings(config_file, host, store):
         _require_same_options(context, config_file)
-    keys = _load_market_keys(directory)
     settings = settings or read_shared_settings(_list_config_files(directory))
+    if declines_archive and (location := archive or settings.get("archive")):
+        raise typer.BadParameter(f"--no-archive contradicts the archive {location}")
+    if not (archive or declines_archive or _list_config_files(directory)):
+        raise typer.BadParameter(
+            "a new market needs --archive, which survives the loss of the store's disks, "
+            "or --no-archive"
+        )
+    keys = _load_market_keys(directory)
     if archive is not None:
         settings["archive"] = resolve_location(archive, Path.cwd())
     if failure_domain is not None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
@@ -17,7 +17,7 @@ from lattice_exchange.exchange.parties.revocation_copy import restore_revocation
 from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
-from lattice_exchange.ledger.journal_replay import VerificationReport
+from lattice_exchange.ledger.journal_replay import MAX_PROBLEM_COUNT, VerificationReport
 from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.node_copies.node_import import (
     ConfirmedWrites,
@@ -30,10 +30,12 @@ from lattice_exchange.migrations.node_copies.node_import import (
 from lattice_exchange.migrations.saved_buyer_stores import add_buyer_stores, describe_missing_stores
 from lattice_exchange.migrations.store.buyer_stores import require_merged_stores
 from lattice_exchange.migrations.store.runner import migrate_store
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.groups import ArchivedGroups
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.recovery.archive.snapshot import (
     SavedStore,
@@ -47,6 +49,8 @@ from lattice_exchange.recovery.archive.verification import (
 from lattice_exchange.recovery.archive_end import describe_lost_archive_end
 from lattice_exchange.recovery.archiver import write_backup
 from lattice_exchange.recovery.daemon import run_archiver
+from lattice_exchange.recovery.group_restore import GroupRestorer
+from lattice_exchange.recovery.group_verification import verify_archived_groups
 from lattice_exchange.recovery.history import (
     compare_with_archive,
     read_saved_head,
@@ -62,15 +66,17 @@ from lattice_exchange.recovery.market_verification import (
 from lattice_exchange.recovery.receipt_import import ImportResult
 from lattice_exchange.recovery.restore import restore_store
 from lattice_exchange.recovery.restore_marker import (
+    UNFINISHED_OBJECTS_KEY,
     UNFINISHED_RESTORE_KEY,
     request_node_imports,
 )
 from lattice_exchange.recovery.retention import postpone_purges
 from lattice_exchange.recovery.sources import select_newest_copy
-from lattice_exchange.store.administration import connect_store
-from lattice_exchange.store.archive_locations import load_archive_location
+from lattice_exchange.store.administration import connect_market
+from lattice_exchange.store.archive_locations import is_same_location, load_archive_location
 from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import load_store_config
+from lattice_exchange.store.retries import retry_store_call
 
 T = TypeVar("T")
 
@@ -99,17 +105,17 @@ def verify_ledger(
 ) -> None:
     """Check each row against its checksum, the journal and the archive. Exits with 1 on a fault."""
 
-    async def verify_store(store: Store) -> VerificationReport:
+    async def verify_store(store: Store, objects: ObjectStore) -> VerificationReport:
         await require_merged_stores(store)
         losses = []
         with suppress(DamagedStoreError):  # The report names the damaged row.
-            if await store.get_document(UNFINISHED_RESTORE_KEY):
+            if await store.get_many([UNFINISHED_RESTORE_KEY, UNFINISHED_OBJECTS_KEY]):
                 losses.append("the restore has not ended; run the same command again")
             if not ignores_archive:
                 archive_location = location or load_archive_location(config_file)
                 losses += await compare_with_archive(store, archive_location)
             losses += await describe_lost_writes(store, read_own_writes(config_file))
-        return add_problems(await verify_market(store), losses)
+        return add_problems(await verify_market(store, objects), losses)
 
     _print_report(_run_on_store(config_file, verify_store), as_json)
 
@@ -147,7 +153,9 @@ def back_up_store(
 ) -> None:
     """Bring an archive up to date once while the store is in use, and verify it."""
     update = _update_archive(config_file, _require_location(location, config_file), False)
-    _print_report(verify_saved_market(asyncio.run(update)), as_json)
+    report = verify_saved_market(snapshot := asyncio.run(update))
+    problems = asyncio.run(verify_archived_groups(snapshot, reads_objects=False))
+    _print_report(add_problems(report, problems), as_json)
 
 
 @app.command("verify-backup")
@@ -156,7 +164,10 @@ def verify_backup(location: str, until: UntilOption = None, as_json: JsonOption 
     merged = add_buyer_stores(saved := _open_saved_store(location, until))
     report = add_problems(verify_saved_market(merged), describe_missing_stores(merged))
     if isinstance(saved, Snapshot):
-        report = add_problems(report, describe_archive_damage(saved.objects))
+        report = add_problems(report, describe_archive_damage(saved.backend))
+        report = add_problems(
+            report, asyncio.run(verify_archived_groups(saved, reads_objects=True))
+        )
     _print_report(report, as_json)
 
 
@@ -190,14 +201,19 @@ def restore_backup(
     other_sources = []
     if location and archive_location and restores_latest:
         with _suggest_ignoring_archive(saved):
-            archive = read_snapshot(open_objects(archive_location))
+            archive = read_snapshot(open_archive(archive_location))
             backup, saved = saved, select_newest_copy(saved, archive)
             other_sources = [backup if saved is archive else archive]
 
-    async def load_store(store: Store) -> VerificationReport:
+    async def load_store(store: Store, objects: ObjectStore) -> VerificationReport:
         writes = read_own_writes(config_file) if imports_copies else None
         merged = await asyncio.to_thread(add_buyer_stores, saved, other_sources)
-        report = await _restore_market(config_file, store, merged, writes)
+        sources = await _open_group_sources([saved, *other_sources], archive_location)
+        restorer = GroupRestorer(store, objects, sources)
+        report = await _restore_market(config_file, store, restorer, merged, writes)
+        print("the records and the sold objects are restored; the nodes can start", file=sys.stderr)
+        await _restore_unsold_groups(restorer)
+        await retry_store_call(store.delete_document, UNFINISHED_OBJECTS_KEY)
         losses = await describe_lost_writes(store, unarchived_writes)
         remedy = "no archive has it, so run import-receipts, or delete receipts/"
         return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
@@ -210,6 +226,28 @@ def restore_backup(
     if saved.archived_at:
         print(f"restored {saved.location} as of {format_time(saved.archived_at)}", file=sys.stderr)
     _print_report(report, as_json)
+
+
+@app.command("restore-objects")
+def restore_objects(
+    config_file: ConfigOption,
+    location: Annotated[str | None, typer.Argument(help=_LOCATION_HELP)] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace the lost and damaged objects of a market that may be running."""
+    saved = read_snapshot(open_archive(_require_location(location, config_file)))
+
+    async def copy_objects(store: Store, objects: ObjectStore) -> list[str]:
+        sources = await _open_group_sources([saved], load_archive_location(config_file))
+        restorer = GroupRestorer(store, objects, sources, verifies_objects=True)
+        problems = await restorer.restore_sold_groups()
+        await _restore_unsold_groups(restorer)
+        return problems
+
+    problems = _run_on_store(config_file, copy_objects)
+    print_result({"problems": problems[:MAX_PROBLEM_COUNT]}, as_json=as_json)
+    if problems:
+        raise typer.Exit(1)
 
 
 @app.command("import-receipts")
@@ -226,7 +264,9 @@ def import_receipts(
     files = KeyFiles.locate_files(config := load_config(config_file))
     saved_ring = read_key_ring(key_ring_file) if key_ring_file else None
 
-    async def import_files(store: Store) -> tuple[list[ImportResult], list[str], int]:
+    async def import_files(
+        store: Store, _: ObjectStore
+    ) -> tuple[list[ImportResult], list[str], int]:
         verifier = await DocumentVerifier.load_keys(store, files, saved_ring)
         return await _import_and_count_transfers(store, read_given_writes(paths, config, verifier))
 
@@ -242,33 +282,67 @@ def import_receipts(
 async def _update_archive(
     config_file: Path, location: str, accepts_data_loss: bool, *, scrubs_archive: bool = True
 ) -> Snapshot:
-    async with connect_store(load_store_config(config_file)) as store:
+    async with connect_market(load_store_config(config_file)) as (store, objects):
         await require_merged_stores(store)
         return await write_backup(
             store,
-            open_objects(location),
+            objects,
+            open_archive(location),
             accepts_data_loss=accepts_data_loss,
             scrubs_archive=scrubs_archive,
         )
 
 
 async def _restore_market(
-    config_file: Path, store: Store, saved: SavedStore, writes: ConfirmedWrites | None
+    config_file: Path,
+    store: Store,
+    restorer: GroupRestorer,
+    saved: SavedStore,
+    writes: ConfirmedWrites | None,
 ) -> VerificationReport:
     """Without `writes`, the operator has chosen an earlier state, so no node adds to it."""
 
     async def finish_restore(report: VerificationReport) -> VerificationReport:
+        problems = await restorer.restore_sold_groups()
         await migrate_store(store, find_node_config(config_file))
         await restore_revocations(store, config_file)
-        refusals = []
         if writes is not None:
-            refusals = await _import_lost_writes(store, writes)
+            problems += await _import_lost_writes(store, writes)
             await request_node_imports(store)
         await postpone_purges(store)
+        await store.put_document(UNFINISHED_OBJECTS_KEY, b"")
         report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
-        return add_problems(report, refusals)
+        return add_problems(report, problems)
 
+    markers = await store.get_many([UNFINISHED_RESTORE_KEY, UNFINISHED_OBJECTS_KEY])
+    if markers.keys() == {UNFINISHED_OBJECTS_KEY}:  # Nodes may be serving, so the records stay.
+        report = await asyncio.to_thread(verify_saved_market, saved)
+        return add_problems(report, await restorer.restore_sold_groups())
     return await restore_store(store, saved, finish_restore)
+
+
+async def _open_group_sources(
+    saved_stores: Sequence[SavedStore], archive_location: str | None
+) -> list[ArchivedGroups]:
+    """Objects have no history, so even an ignored archive adds its copies and its erasures."""
+    sources = [ArchivedGroups(x.backend) for x in saved_stores if isinstance(x, Snapshot)]
+    if archive_location and not any(
+        is_same_location(archive_location, x.location) for x in sources
+    ):
+        try:
+            await (archived := ArchivedGroups(open_archive(archive_location))).list_group_ids()
+            sources.append(archived)
+        except LatticeError as error:
+            print(
+                f"warning: the archive's erasures are not applied: {error.message}", file=sys.stderr
+            )
+    return sources
+
+
+async def _restore_unsold_groups(restorer: GroupRestorer) -> None:
+    if lost_count := await restorer.restore_unsold_groups():
+        message = f"no source has {lost_count} unsold uploads, which their buyers must repeat"
+        print(f"warning: {message}", file=sys.stderr)
 
 
 async def _import_and_count_transfers(
@@ -298,13 +372,13 @@ async def _import_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str
 def _open_saved_store(location: str, until: str | None) -> SavedStore:
     if until is None and Path(location).is_file():
         return BackupFile(Path(location))
-    return read_snapshot(open_objects(location), None if until is None else _parse_time(until))
+    return read_snapshot(open_archive(location), None if until is None else _parse_time(until))
 
 
 def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
     """Return None if the archive is absent, damaged or inconsistent, or lacks its last commits."""
     try:
-        archive = read_snapshot(open_objects(location))
+        archive = read_snapshot(open_archive(location))
         if verify_saved_store(archive).problems:
             return None
         is_damaged = any(isinstance(result, Damage) for result in scrub_snapshot(archive))
@@ -339,11 +413,15 @@ def _parse_time(text: str) -> float:
 
 
 def _run_on_store(
-    config_file: Path, operation: Callable[[Store], Awaitable[T]], *, may_create: bool = False
+    config_file: Path,
+    operation: Callable[[Store, ObjectStore], Awaitable[T]],
+    *,
+    may_create: bool = False,
 ) -> T:
     async def run_operation() -> T:
-        async with connect_store(load_store_config(config_file), may_create=may_create) as store:
-            return await operation(store)
+        config = load_store_config(config_file)
+        async with connect_market(config, may_create=may_create) as (store, objects):
+            return await operation(store, objects)
 
     return asyncio.run(run_operation())
 

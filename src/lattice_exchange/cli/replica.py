@@ -13,7 +13,7 @@ from lattice_exchange.exchange.tasks.task_store import repair_task_history
 from lattice_exchange.objects.messages import ServerStatus
 from lattice_exchange.objects.replicated import ReplicatedObjectStore
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import Snapshot, read_snapshot
 from lattice_exchange.recovery.history import find_archive_progress
 from lattice_exchange.recovery.restore import complete_store
@@ -125,9 +125,11 @@ def force_recovery(
             "name the --archive that has them, or confirm with --accept-data-loss"
         )
     config = load_replica_config(config_file)
-    snapshot = read_snapshot(open_objects(location)) if location else None
+    snapshot = read_snapshot(open_archive(location)) if location else None
     asyncio.run(provisioning.force_recovery(config, timeout_seconds))
     print(asyncio.run(_complete_from_archive(config, snapshot)), file=sys.stderr)
+    next_step = "run `lattice ledger restore-objects` before any exchange node starts"
+    print(f"the lost disks may have had both copies of an object; {next_step}", file=sys.stderr)
     print_status(config_file, as_json)
 
 
@@ -164,7 +166,7 @@ async def _complete_from_archive(config: ReplicaConfig, snapshot: Snapshot | Non
 
 def _read_recorded_archive(location: str) -> Snapshot:
     try:
-        return read_snapshot(open_objects(location))
+        return read_snapshot(open_archive(location))
     except LatticeError as error:
         raise LatticeError(
             error.code,

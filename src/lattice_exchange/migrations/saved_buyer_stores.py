@@ -84,7 +84,7 @@ def _list_copies(saved: SavedStore) -> list[tuple[str, _Reader]]:
         return [(name, partial(saved.iterate_documents, store_name=name)) for name in names]
     if isinstance(saved, Snapshot):
         return [
-            (name, load_snapshot(saved.objects, saved.commit.number, name).iterate_documents)
+            (name, load_snapshot(saved.backend, saved.commit.number, name).iterate_documents)
             for name in sorted(saved.commit.stores.keys() - {STORE_NAME})
         ]
     return []

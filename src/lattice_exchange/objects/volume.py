@@ -121,6 +121,12 @@ class Volume:
             names = self._backend.list_names(LIVE_PREFIX + prefix)
         return sorted(filter(is_valid_name, (name.removeprefix(LIVE_PREFIX) for name in names)))
 
+    def list_children(self, path: str) -> list[str]:
+        """Return the next component of the stored names under `path/`, without listing those."""
+        require_valid_name(path)
+        with self._convert_errors():
+            return self._backend.list_children(LIVE_PREFIX + path)
+
     def delete_objects(self, path: str) -> None:
         """Write the tombstone of `path`, and remove the objects that it includes."""
         require_valid_name(path)

@@ -38,7 +38,7 @@ async def find_replaced_archive(store: Store, snapshot: Snapshot) -> NodesArchiv
         else list((await read_store_identity(store)).commit_numbers)
     )
     is_present = commit.archive_id in expected_ids and not await asyncio.to_thread(
-        is_archive_removed, snapshot.objects, commit.number
+        is_archive_removed, snapshot.backend, commit.number
     )
     return None if is_present else archive
 
@@ -77,7 +77,7 @@ async def require_unreadable_history(
         if marker_number >= commit.number:
             return
         with suppress(DamagedArchiveError, ChangeLogGapError):
-            last_commit, _ = await asyncio.to_thread(read_commit, snapshot.objects, commit.number)
+            last_commit, _ = await asyncio.to_thread(read_commit, snapshot.backend, commit.number)
             if STORE_NAME in last_commit.stores:
                 await store.read_changes(last_commit.stores[STORE_NAME].position)
                 return

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Self
@@ -11,7 +11,9 @@ from typing import Self
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.background import run_in_background, start_subtask
 from lattice_exchange.ledger import keys
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.recovery.admission import (
     build_replacement_error,
     find_replaced_archive,
@@ -20,10 +22,13 @@ from lattice_exchange.recovery.admission import (
 )
 from lattice_exchange.recovery.archive.capture import StoreCapture
 from lattice_exchange.recovery.archive.commits import CommitConflictError, find_commit_number
+from lattice_exchange.recovery.archive.groups import ArchivedGroups
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DamagedArchiveError
 from lattice_exchange.recovery.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.recovery.archive.snapshot import Snapshot, find_saved_document
 from lattice_exchange.recovery.archive.writer import ArchiveWriter
+from lattice_exchange.recovery.background_scrub import scrub_groups, wait_for_damage
+from lattice_exchange.recovery.group_copier import GroupCopier
 from lattice_exchange.recovery.history import decode_journal_end, read_saved_head
 from lattice_exchange.recovery.progress import ProgressPublisher
 from lattice_exchange.store.archive_markers import (
@@ -49,25 +54,25 @@ _ACTIVE_PERIOD_SECONDS = 1.0
 _MAX_COMMIT_INTERVAL_SECONDS = 600.0
 _MERGE_STEP_SECONDS = 0.05
 _CONFLICT_TIMEOUT_SECONDS = 120.0
-_SCRUB_INTERVAL_SECONDS = 60.0
-_SCRUB_BYTES_PER_SECOND = 4 * 1024 * 1024
-_SCRUB_OBJECTS_PER_SECOND = 16
 
 _logger = structlog.get_logger()
 
 
 class Archiver:
-    """Copies `store` into one archive. After any error, discard the instance.
+    """Copies `store` and its groups in `objects` into one archive.
 
     Several instances may follow the same store into the same archive. Only one can create each
-    commit, and the others raise `CommitConflictError`.
+    commit, and the others raise `CommitConflictError`. After any error, discard the instance.
     """
 
-    def __init__(self, store: Store, objects: ArchiveBackend, accepts_data_loss: bool) -> None:
+    def __init__(
+        self, store: Store, objects: ObjectStore, backend: ArchiveBackend, accepts_data_loss: bool
+    ) -> None:
         self._store = store
-        self._objects = objects
+        self._backend = backend
         self._accepts_data_loss = accepts_data_loss
-        self._writer = ArchiveWriter(objects)
+        self._writer = ArchiveWriter(backend)
+        self._copier = GroupCopier(objects, ArchivedGroups(backend))
         # Only `follow_store` logs these, because a single update's output may be JSON.
         self._unlogged_errors: list[DamagedArchiveError] = []
         # While it is set, the store may lack a part of the archive that is unreadable.
@@ -86,20 +91,26 @@ class Archiver:
 
     @classmethod
     async def open(
-        cls, store: Store, objects: ArchiveBackend, *, accepts_data_loss: bool = False
+        cls,
+        store: Store,
+        objects: ObjectStore,
+        backend: ArchiveBackend,
+        *,
+        accepts_data_loss: bool = False,
     ) -> Self:
         """Read the archive's end.
 
         Args:
             accepts_data_loss: Follow a store that is behind, and replace the nodes' archive.
         """
-        archiver = await asyncio.to_thread(cls, store, objects, accepts_data_loss)
+        archiver = await asyncio.to_thread(cls, store, objects, backend, accepts_data_loss)
         snapshot = archiver._writer.snapshot
         if (replaced := await find_replaced_archive(store, snapshot)) is not None:
             if not accepts_data_loss:
-                raise build_replacement_error(objects.location)
+                raise build_replacement_error(backend.location)
             archive = msgspec.structs.replace(replaced, archive_id=snapshot.commit.archive_id)
             archiver._replacement_puts = [Put(NODES_ARCHIVE_KEY, msgspec.msgpack.encode(archive))]
+        await asyncio.to_thread(backend.require_safe_writes)
         return archiver
 
     @property
@@ -116,14 +127,21 @@ class Archiver:
     async def update_archive(self) -> Snapshot:
         """Archive every write that was acknowledged before this call, and return the new state."""
         await self._store.flush_insertions()
-        await asyncio.to_thread(self._commit_capture, await self._capture_store(None))
+        await self._commit_capture(await self._capture_store(None))
         with suppress(StoreError):  # A store with a full disk needs a backup too.
             await self._write_marker(self._replacement_puts)
         await asyncio.to_thread(self._writer.merge_runs, math.inf)
         capture = await self._capture_store(None)
         with suppress(CommitConflictError):  # A running archiver then archives the marker.
-            await asyncio.to_thread(self._commit_capture, capture)
+            await self._commit_capture(capture)
         return self._writer.snapshot
+
+    async def complete_groups(self, *, reads_objects: bool) -> None:
+        """Copy and erase what the last state still needs. `reads_objects` also finds damage."""
+        await self._copier.compare_groups(self.snapshot)
+        await self._copier.process_backlog()
+        if reads_objects:
+            await self._copier.repair_groups(self.snapshot)
 
     def has_later_marker(self, commit_number: int) -> bool:
         """Return whether the archived state was read after that commit. It blocks."""
@@ -140,29 +158,15 @@ class Archiver:
         `configured_location` is the `archive` in the archiver's configuration, if that has one.
         """
         archive_id = self._writer.snapshot.commit.archive_id
-        publisher = ProgressPublisher(archive_id, self._objects.location, configured_location)
-        while True:
-            scrub = asyncio.create_task(self._wait_for_damage())
-            try:
-                await self._follow_until(scrub, publisher)
-            finally:
-                scrub.cancel()
-            _logger.error("archive_damaged", error=str(scrub.result().error))
-            await asyncio.to_thread(self._writer.record_damage, scrub.result())
-
-    async def _wait_for_damage(self) -> Damage:
-        """Read the last state repeatedly at a bounded rate, and return the first new damage."""
-        while True:
-            # The next commit repairs these, but this pass reads the state before it.
-            is_known = {False: self._writer.needs_base, True: self._writer.has_damaged_commit}
-            results = scrub_snapshot(self._writer.snapshot)
-            while (result := await asyncio.to_thread(next, results, None)) is not None:
-                if isinstance(result, int):
-                    transfer_seconds = result / _SCRUB_BYTES_PER_SECOND
-                    await asyncio.sleep(max(transfer_seconds, 1 / _SCRUB_OBJECTS_PER_SECOND))
-                elif not is_known[result.is_commit]:
-                    return result
-            await asyncio.sleep(_SCRUB_INTERVAL_SECONDS)
+        publisher = ProgressPublisher(archive_id, self._backend.location, configured_location)
+        async with run_in_background(
+            self._copier.follow_backlog(), scrub_groups(self._copier, lambda: self.snapshot)
+        ):
+            while True:
+                async with start_subtask(wait_for_damage(self._writer)) as scrub:
+                    await self._follow_until(scrub, publisher)
+                _logger.error("archive_damaged", error=str(scrub.result().error))
+                await asyncio.to_thread(self._writer.record_damage, scrub.result())
 
     async def _follow_until(
         self, scrub: asyncio.Task[Damage], publisher: ProgressPublisher
@@ -174,10 +178,12 @@ class Archiver:
         while not scrub.done():
             start_time, sequence = time.monotonic(), self._head.journal_sequence
             capture = await self._capture_store(capture)
+            while self._copier.lost_ids:
+                _logger.error("sold_group_lost", group_id=self._copier.lost_ids.pop())
             while self._unlogged_errors:
                 _logger.error("archive_damaged", error=str(self._unlogged_errors.pop()))
             if (has_changes := self._has_changes(capture)) or start_time >= commit_deadline:
-                await asyncio.to_thread(self._commit_capture, capture)
+                await self._commit_capture(capture)
                 capture = None
                 # The marker that follows the last change must be archived too.
                 commit_deadline = time.monotonic() + (
@@ -209,7 +215,7 @@ class Archiver:
             # The read of the changes then confirms that this marker is of the archived history.
             self._marker_condition = await self._read_marker_condition()
         if (archived := self.snapshot.store_commit) is not None:
-            capture = capture or StoreCapture(self._store, self._objects, archived.position)
+            capture = capture or StoreCapture(self._store, self._backend, archived.position)
             with suppress(ChangeLogGapError):
                 await capture.read_changes()
                 if self._may_undo_history(capture):
@@ -236,7 +242,7 @@ class Archiver:
         is_base = self._writer.needs_base
         await self._store.check_integrity()
         position = await self._store.get_change_position()
-        capture = StoreCapture(self._store, self._objects, position, is_base=is_base)
+        capture = StoreCapture(self._store, self._backend, position, is_base=is_base)
         try:
             await capture.scan_store(self.snapshot.iterate_rows(skips_damage=is_base))
         except DamagedArchiveError as error:
@@ -256,7 +262,11 @@ class Archiver:
             or any(not key.startswith(MARKER_PREFIX) for key in capture.rows)
         )
 
-    def _commit_capture(self, capture: StoreCapture) -> None:
+    async def _commit_capture(self, capture: StoreCapture) -> None:
+        await self._copier.prepare_commit(capture)
+        await asyncio.to_thread(self._write_commit, capture)
+
+    def _write_commit(self, capture: StoreCapture) -> None:
         self._writer.commit_capture(capture, self._store.read_time())
         if (row := capture.rows.get(keys.HEAD_KEY)) is not None:
             self._head = decode_journal_end(row.value)
@@ -284,28 +294,40 @@ class Archiver:
 
 async def write_backup(
     store: Store,
-    objects: ArchiveBackend,
+    objects: ObjectStore,
+    backend: ArchiveBackend,
     *,
     accepts_data_loss: bool = False,
     scrubs_archive: bool = True,
 ) -> Snapshot:
-    """Bring the archive in `objects` up to date once, and return its new state.
+    """Bring the archive in `backend` up to date once, and return its new state.
 
     Without `scrubs_archive`, it repairs only damage in the objects that the update reads.
     """
-    open_archiver = partial(Archiver.open, store, objects, accepts_data_loss=accepts_data_loss)
+    open_archiver = partial(
+        Archiver.open, store, objects, backend, accepts_data_loss=accepts_data_loss
+    )
     archiver = await open_archiver()
     if scrubs_archive:
         await asyncio.to_thread(archiver.scrub_archive)
-    with suppress(CommitConflictError):
-        return await archiver.update_archive()
-    # A busy archiver wins each race for the next commit, and so it copies the writes instead.
-    next_number = await asyncio.to_thread(find_commit_number, objects) + 1
+    try:
+        await archiver.update_archive()
+    except CommitConflictError:
+        archiver = await _update_beside_archiver(open_archiver, backend)
+    await archiver.complete_groups(reads_objects=scrubs_archive)
+    return archiver.snapshot
+
+
+async def _update_beside_archiver(
+    open_archiver: Callable[[], Awaitable[Archiver]], backend: ArchiveBackend
+) -> Archiver:
+    """A busy archiver wins each race for the next commit, and so it copies the writes instead."""
+    next_number = await asyncio.to_thread(find_commit_number, backend) + 1
     deadline = time.monotonic() + _CONFLICT_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         archiver = await open_archiver()
-        if await asyncio.to_thread(archiver.has_later_marker, next_number):
-            return archiver.snapshot
         with suppress(CommitConflictError):
-            return await archiver.update_archive()
-    raise CommitConflictError(objects.location)
+            if not await asyncio.to_thread(archiver.has_later_marker, next_number):
+                await archiver.update_archive()
+            return archiver
+    raise CommitConflictError(backend.location)

@@ -9,10 +9,10 @@ from pathlib import Path
 import structlog
 
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.objects import ArchiveBackend
 from lattice_exchange.recovery.archiver import Archiver
-from lattice_exchange.store.administration import connect_store
+from lattice_exchange.store.administration import connect_market
 from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.config import StoreConfig, load_store_config
@@ -38,11 +38,11 @@ async def follow_configured_store(
     config_file: Path, location: str, require_store: StoreCheck
 ) -> None:
     """Copy the store into `location` until cancelled, and switch when `config_file` does."""
-    objects, node_location = open_objects(location), load_archive_location(config_file)
+    backend, node_location = open_archive(location), load_archive_location(config_file)
     config = load_store_config(config_file)
-    _logger.info("archiver_started", location=objects.location)
+    _logger.info("archiver_started", location=backend.location)
     while True:
-        follower = asyncio.create_task(_follow_store(config, objects, node_location, require_store))
+        follower = asyncio.create_task(_follow_store(config, backend, node_location, require_store))
         try:
             config = await _wait_for_other_store(config_file, config, follower)
         finally:
@@ -72,16 +72,16 @@ async def _wait_for_other_store(
 
 async def _follow_store(
     config: StoreConfig,
-    objects: ArchiveBackend,
+    backend: ArchiveBackend,
     node_location: str | None,
     require_store: StoreCheck,
 ) -> None:
     """After any failure, start again from the archive's last commit, as after a crash."""
     while True:
         try:
-            async with connect_store(config) as store:
+            async with connect_market(config) as (store, objects):
                 await require_store(store)
-                archiver = await Archiver.open(store, objects)
+                archiver = await Archiver.open(store, objects, backend)
                 await archiver.follow_store(node_location)
         except (LatticeError, OSError) as error:
             _logger.warning("archiving_interrupted", error=str(error))

@@ -11,7 +11,7 @@ from lattice_exchange.ledger.state import hash_journal_entry
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.recovery.archive.commits import STORE_NAME, find_commit_number
-from lattice_exchange.recovery.archive.locations import open_objects
+from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.objects import DamagedArchiveError
 from lattice_exchange.recovery.archive.snapshot import (
     SavedStore,
@@ -19,6 +19,7 @@ from lattice_exchange.recovery.archive.snapshot import (
     find_saved_document,
     load_snapshot,
 )
+from lattice_exchange.recovery.group_verification import verify_archived_groups
 from lattice_exchange.store.archive_markers import (
     MARKER_PREFIX,
     PROGRESS_KEY,
@@ -61,15 +62,15 @@ async def compare_with_archive(store: Store, location: str | None) -> list[str]:
     progress = await find_archive_progress(store)
     if (location := location or (progress.location if progress else None)) is None:
         return []
-    objects = open_objects(location)
-    if (number := await asyncio.to_thread(find_commit_number, objects)) == 0:
+    backend = open_archive(location)
+    if (number := await asyncio.to_thread(find_commit_number, backend)) == 0:
         return [f"the archive {location} is empty or cannot be reached from this machine"]
-    snapshot = await asyncio.to_thread(load_snapshot, objects, number)
+    snapshot = await asyncio.to_thread(load_snapshot, backend, number)
     losses = (
         await describe_lost_history(snapshot, store),
         await _describe_lost_commits(snapshot, store),
     )
-    return [loss for loss in losses if loss is not None]
+    return [*filter(None, losses), *await verify_archived_groups(snapshot, reads_objects=False)]
 
 
 async def describe_lost_history(snapshot: Snapshot, store: Store) -> str | None:
@@ -139,7 +140,7 @@ async def _describe_lost_commits(snapshot: Snapshot, store: Store) -> str | None
     if (marker := await store.get_object(key, ArchiveMarker)) is None:
         return None
     # It is listed after the marker's read, because an archiver may be running.
-    number = await asyncio.to_thread(find_commit_number, snapshot.objects)
+    number = await asyncio.to_thread(find_commit_number, snapshot.backend)
     if number >= marker.commit_number:
         return None
     return f"the archive {snapshot.location} has lost its last commits, from {number + 1} on"

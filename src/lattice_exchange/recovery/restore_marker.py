@@ -11,6 +11,8 @@ from lattice_exchange.store.base import DamagedStoreError, Store
 # Present in the store from the load of its head row until the last step of the restore.
 # Migrations and imports need a usable ledger, so only the nodes wait for it. No archive holds it.
 UNFINISHED_RESTORE_KEY = "archiver/unfinished-restore"
+# Present from the last step of a restore until it has also copied the unsold groups.
+UNFINISHED_OBJECTS_KEY = "archiver/unfinished-objects"
 # Names the last recovery after which nodes import their own copies. No archive holds it.
 RECOVERY_ID_KEY = "archiver/recovery-id"
 

@@ -5,9 +5,10 @@ import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import StoreConfig, open_store
+from lattice_exchange.store.config import StoreConfig, open_object_store, open_store
 from lattice_exchange.store.mongodb_store.store import MongoStore
 from lattice_exchange.store.settings import MongoConfig
 
@@ -26,3 +27,16 @@ async def connect_store(config: StoreConfig, *, may_create: bool = False) -> Asy
         yield store
     finally:
         await store.close()
+
+
+@asynccontextmanager
+async def connect_market(
+    config: StoreConfig, *, may_create: bool = False
+) -> AsyncIterator[tuple[Store, ObjectStore]]:
+    """Like `connect_store`, but also yield the object store."""
+    async with connect_store(config, may_create=may_create) as store:
+        objects = await open_object_store(config)
+        try:
+            yield store, objects
+        finally:
+            await objects.close()

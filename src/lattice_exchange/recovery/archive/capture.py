@@ -8,9 +8,9 @@ state at that end.
 import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
+from lattice_exchange.recovery.archive.concurrency import map_ahead
 from lattice_exchange.recovery.archive.objects import ArchiveBackend
 from lattice_exchange.recovery.archive.runs import (
     Row,
@@ -20,6 +20,9 @@ from lattice_exchange.recovery.archive.runs import (
     create_row,
     has_large_value,
     load_document,
+    load_documents,
+    merge_rows,
+    select_rows,
     write_run,
 )
 from lattice_exchange.store.base import ChangeBatch, ChangeLogGapError, Document, Store, StoreError
@@ -32,8 +35,6 @@ MAX_BUFFER_BYTES = 16 * 1024 * 1024
 _CHANGE_READ_INTERVAL_SECONDS = 2.0
 _MAX_READ_TIMEOUT_COUNT = 3
 _MERGE_STEP_SECONDS = 0.5
-# Each large value waits for two `fsync` calls or a bucket's round trips, and payments wait for all.
-_CONCURRENT_WRITE_COUNT = 8
 
 
 class _Keyed(Protocol):
@@ -56,7 +57,7 @@ class StoreCapture:
     def __init__(
         self,
         store: Store,
-        objects: ArchiveBackend,
+        backend: ArchiveBackend,
         position: str,
         convert_document: Callable[[Document], Document | None] = omit_runtime_document,
         *,
@@ -67,9 +68,9 @@ class StoreCapture:
         self.runs: list[Run] = []
         self.rows: dict[str, Row] = {}
         self._store = store
-        self._objects = objects
+        self._backend = backend
         self._convert_document = convert_document
-        self._compactor = RunCompactor(objects, self.runs, keeps_deletions=True)
+        self._compactor = RunCompactor(backend, self.runs, keeps_deletions=True)
 
     async def read_changes(self) -> None:
         """Add every change that was acknowledged before this call.
@@ -89,7 +90,7 @@ class StoreCapture:
 
     async def scan_store(self, archived_rows: Iterator[Row]) -> None:
         """Compare all documents with `archived_rows`. `position` must precede this call."""
-        writer, read_time = RunWriter(self._objects), time.monotonic()
+        writer, read_time = RunWriter(self._backend), time.monotonic()
         async for pairs in iterate_document_pairs(self._store, archived_rows):
             await asyncio.to_thread(self._add_differences, writer, pairs)
             if time.monotonic() - read_time > _CHANGE_READ_INTERVAL_SECONDS:
@@ -97,6 +98,11 @@ class StoreCapture:
                 read_time = time.monotonic()
         await self._read_batches(self._retry_read_changes)
         self.runs = writer.finish_run() + self.runs
+
+    def iterate_documents(self, prefix: str) -> Iterator[Document]:
+        """Yield the changed documents under `prefix` in key order. It blocks."""
+        rows = merge_rows(self._backend, self.runs, self.rows.values(), prefix)
+        return load_documents(self._backend, select_rows(rows, prefix))
 
     async def _retry_read_changes(self, position: str) -> ChangeBatch:
         return await retry_store_call(self._store.read_changes, position)
@@ -110,21 +116,18 @@ class StoreCapture:
             self.position, is_complete = batch.position, batch.is_complete
 
     def _add_changes(self, documents: dict[str, Document | None]) -> None:
-        large = {key: item for key, item in documents.items() if item and has_large_value(item)}
-        with ThreadPoolExecutor(_CONCURRENT_WRITE_COUNT) as executor:
-            large_rows = executor.map(self._create_row, large, large.values())
-            rows = [self._create_row(*item) for item in documents.items() if item[0] not in large]
-            self.rows.update((row.key, row) for row in (*rows, *large_rows))
+        rows = map_ahead(self._create_row, documents.items(), _has_large_value)
+        self.rows.update((row.key, row) for row in rows)
         if sum(row.byte_count for row in self.rows.values()) >= MAX_BUFFER_BYTES:
-            self.runs += write_run(self._objects, self.rows.values())
+            self.runs += write_run(self._backend, self.rows.values())
             self.rows = {}
             self._compactor.merge_runs(_MERGE_STEP_SECONDS)
 
     def _add_differences(
         self, writer: RunWriter, pairs: Iterator[tuple[str, Document | None, Row | None]]
     ) -> None:
-        for key, document, archived in pairs:
-            row = self._create_row(key, document)
+        results = map_ahead(lambda x: (self._create_row(x[:2]), *x[1:]), pairs, _has_large_value)
+        for row, document, archived in results:
             # With an equal checksum, the archive has the intact copy of the damaged document.
             if (
                 archived is not None
@@ -132,15 +135,20 @@ class StoreCapture:
                 and archived.checksum == row.checksum
                 and document is not None
                 and document.is_damaged
-                and not load_document(self._objects, archived).is_damaged
+                and not load_document(self._backend, archived).is_damaged
             ):
                 row = archived
             is_required = row.value is not None if self.is_base else row != archived
             if is_required:
                 writer.add_row(row)
 
-    def _create_row(self, key: str, document: Document | None) -> Row:
-        return create_row(self._objects, key, document and self._convert_document(document))
+    def _create_row(self, item: tuple[str, Document | None]) -> Row:
+        key, document = item
+        return create_row(self._backend, key, document and self._convert_document(document))
+
+
+def _has_large_value(item: tuple[str, Document | None, *tuple[object, ...]]) -> bool:
+    return item[1] is not None and has_large_value(item[1])
 
 
 async def iterate_document_pairs(

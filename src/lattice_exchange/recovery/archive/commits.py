@@ -55,31 +55,31 @@ class CommitConflictError(LatticeError):
         super().__init__(ErrorCode.UNAVAILABLE, f"another process is writing to {location}")
 
 
-def write_commit(objects: ArchiveBackend, commit: Commit) -> str:
+def write_commit(backend: ArchiveBackend, commit: Commit) -> str:
     """Create `commit` and return its digest, or raise `CommitConflictError`."""
     content = zlib.compress(msgspec.msgpack.encode(commit), 1)
     digest = hashlib.sha256(content).digest()
-    if not objects.create_object(build_commit_name(commit.number), digest + content):
-        raise CommitConflictError(objects.location)
+    if not backend.create_object(build_commit_name(commit.number), digest + content):
+        raise CommitConflictError(backend.location)
     return digest.hex()
 
 
-def read_commit(objects: ArchiveBackend, number: int) -> tuple[Commit, str]:
+def read_commit(backend: ArchiveBackend, number: int) -> tuple[Commit, str]:
     """Return commit `number` and its digest, or raise `DamagedArchiveError`."""
-    if (stored := objects.find_object(name := build_commit_name(number))) is None:
-        raise DamagedArchiveError(objects.location, f"{name} is missing")
+    if (stored := backend.find_object(name := build_commit_name(number))) is None:
+        raise DamagedArchiveError(backend.location, f"{name} is missing")
     digest, content = stored[:_DIGEST_BYTES], stored[_DIGEST_BYTES:]
     if hashlib.sha256(content).digest() != digest:
-        raise DamagedArchiveError(objects.location, f"{name} does not match its hash")
+        raise DamagedArchiveError(backend.location, f"{name} does not match its hash")
     commit = decode_record(zlib.decompress(content), Commit)
-    store_name = f"the store in {objects.location}"
+    store_name = f"the store in {backend.location}"
     require_format_version(store_name, commit.store_format_version, STORE_FORMAT_VERSION)
     if commit.number != number:
-        raise DamagedArchiveError(objects.location, f"{name} holds commit {commit.number}")
+        raise DamagedArchiveError(backend.location, f"{name} holds commit {commit.number}")
     return commit, digest.hex()
 
 
-def iterate_commit_numbers(objects: ArchiveBackend, max_number: int | None = None) -> Iterator[int]:
+def iterate_commit_numbers(backend: ArchiveBackend, max_number: int | None = None) -> Iterator[int]:
     """Yield the numbers of the stored commits up to `max_number`, newest first."""
     max_name = None if max_number is None else build_commit_name(max_number)
 
@@ -87,22 +87,22 @@ def iterate_commit_numbers(objects: ArchiveBackend, max_number: int | None = Non
         if depth == _DIRECTORY_DEPTH:
             yield int("".join(name.split("/")[1:]))
             return
-        for child in sorted(filter(str.isdigit, objects.list_children(name)), reverse=True):
+        for child in sorted(filter(str.isdigit, backend.list_children(name)), reverse=True):
             if max_name is None or f"{name}/{child}" <= max_name:
                 yield from iterate_directory(f"{name}/{child}", depth + 1)
 
     return iterate_directory(_DIRECTORY_NAME, 0)
 
 
-def find_commit_number(objects: ArchiveBackend, until: float | None = None) -> int:
+def find_commit_number(backend: ArchiveBackend, until: float | None = None) -> int:
     """Return the last commit, or the last intact one at or before `until`. 0 means none."""
-    high = next(iterate_commit_numbers(objects), 0)
+    high = next(iterate_commit_numbers(backend), 0)
     if until is None:
         return high
     low = found_number = 0
     while low < high:
         middle = (low + high + 1) // 2
-        if (commit := _find_intact_commit(objects, middle)) is None:
+        if (commit := _find_intact_commit(backend, middle)) is None:
             low = middle
         elif commit.archived_at <= until:
             low, found_number = middle, commit.number
@@ -111,15 +111,15 @@ def find_commit_number(objects: ArchiveBackend, until: float | None = None) -> i
     return found_number
 
 
-def is_archive_removed(objects: ArchiveBackend, last_number: int) -> bool:
+def is_archive_removed(backend: ArchiveBackend, last_number: int) -> bool:
     """Return whether the archive is absent, but for a commit that was written after its removal."""
     names = map(build_commit_name, (max(last_number - 1, 1), 1))
-    return not any(map(objects.has_object, names))
+    return not any(map(backend.has_object, names))
 
 
-def describe_gaps(objects: ArchiveBackend) -> Iterator[str]:
+def describe_gaps(backend: ArchiveBackend) -> Iterator[str]:
     """Describe each range of missing commits, newest first."""
-    numbers = iterate_commit_numbers(objects)
+    numbers = iterate_commit_numbers(backend)
     later_number = next(numbers, 0)
     while later_number > 0:
         if (number := next(numbers, 0)) != later_number - 1:
@@ -132,8 +132,8 @@ def build_commit_name(number: int) -> str:
     return f"{_DIRECTORY_NAME}/" + f"{number:015,d}".replace(",", "/")
 
 
-def _find_intact_commit(objects: ArchiveBackend, max_number: int) -> Commit | None:
-    for number in iterate_commit_numbers(objects, max_number):
+def _find_intact_commit(backend: ArchiveBackend, max_number: int) -> Commit | None:
+    for number in iterate_commit_numbers(backend, max_number):
         with suppress(DamagedArchiveError):
-            return read_commit(objects, number)[0]
+            return read_commit(backend, number)[0]
     return None

@@ -6,8 +6,8 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DirectoryObjects
 
 
-def open_objects(location: str | Path) -> ArchiveBackend:
-    """Return the objects at `location`, which need not exist yet."""
+def open_archive(location: str | Path) -> ArchiveBackend:
+    """Return the archive at `location`, which need not exist yet."""
     if (location := str(location)).startswith("s3://"):
         # Imported here because only an archive in a bucket needs the S3 library.
         from lattice_exchange.recovery.archive.bucket import BucketObjects

@@ -19,6 +19,9 @@ class DamagedArchiveError(LatticeError):
 class ArchiveBackend(ObjectBackend):
     """A backend that also stores content under its digest."""
 
+    def require_safe_writes(self) -> None:
+        """Raise `invalid_request` unless the backend can hold an archive. A directory can."""
+
     def put_content(self, content: bytes) -> str:
         """Store `content` under its SHA-256 digest unless it is stored, and return the digest.
 

@@ -2,14 +2,17 @@
 
 import bisect
 import heapq
+import itertools
 import time
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from operator import attrgetter, itemgetter
 
 import msgspec
 
+from lattice_exchange.recovery.archive.concurrency import map_ahead
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DamagedArchiveError
 from lattice_exchange.store.base import Document
 
@@ -22,7 +25,8 @@ _PAGE_BYTES = 1024 * 1024
 _ROW_OVERHEAD_BYTES = 256
 # A run is merged with the newer ones once they are this many times its size.
 _MERGE_SIZE_RATIO = 3
-# A reader holds one page of each run in memory.
+# A reader holds this many compressed pages of each run in memory.
+_READ_AHEAD_COUNT = 4
 _MAX_RUN_COUNT = 64
 _COMPRESSION_LEVEL = 1
 
@@ -55,27 +59,38 @@ def has_large_value(document: Document) -> bool:
     return len(document.value) > _MAX_INLINE_VALUE_BYTES
 
 
-def create_row(objects: ArchiveBackend, key: str, document: Document | None) -> Row:
+def create_row(backend: ArchiveBackend, key: str, document: Document | None) -> Row:
     """Return the row of `document`, after storing its value if that is large."""
     if document is None:
         return Row(key)
     value, digest = document.value, ""
     if has_large_value(document):
-        value, digest = b"", objects.put_content(value)
+        value, digest = b"", backend.put_content(value)
     return Row(key, value, document.checksum, document.revision, document.expires_at, digest)
 
 
-def load_document(objects: ArchiveBackend, row: Row) -> Document:
+def load_document(backend: ArchiveBackend, row: Row) -> Document:
     """Return the document of `row`, which is not a deletion.
 
     If its large value is missing or damaged, it has `LOST_VALUE_CHECKSUM` and an empty value, so
     that one lost object does not make all other documents unreadable.
     """
     try:
-        value = objects.get_content(row.value_digest) if row.value_digest else row.value or b""
+        value = backend.get_content(row.value_digest) if row.value_digest else row.value or b""
     except DamagedArchiveError:
         return Document(row.key, b"", row.revision, row.expires_at, LOST_VALUE_CHECKSUM)
     return Document(row.key, value, row.revision, row.expires_at, row.checksum)
+
+
+def load_documents(backend: ArchiveBackend, rows: Iterable[Row]) -> Iterator[Document]:
+    """Call `load_document` on each of `rows`, and read their large values concurrently."""
+    return map_ahead(partial(load_document, backend), rows, attrgetter("value_digest"))
+
+
+def select_rows(rows: Iterator[Row], prefix: str) -> Iterator[Row]:
+    """Omit deletions, and end after the keys under `prefix`, with which `rows` start."""
+    rows = itertools.takewhile(lambda row: row.key.startswith(prefix), rows) if prefix else rows
+    return (row for row in rows if row.value is not None)
 
 
 def sort_rows(rows: Iterable[Row]) -> list[Row]:
@@ -84,7 +99,7 @@ def sort_rows(rows: Iterable[Row]) -> list[Row]:
 
 
 def merge_rows(
-    objects: ArchiveBackend,
+    backend: ArchiveBackend,
     runs: Sequence[Run],
     newest_rows: Iterable[Row] = (),
     start_key: str = "",
@@ -96,7 +111,7 @@ def merge_rows(
     With `skips_damage`, the rows of an unreadable page are omitted or have earlier values.
     """
     sources: list[Iterable[Row]] = [sort_rows(row for row in newest_rows if row.key >= start_key)]
-    sources += [_iterate_run(objects, run, start_key, skips_damage) for run in reversed(runs)]
+    sources += [_iterate_run(backend, run, start_key, skips_damage) for run in reversed(runs)]
     previous_key = None
     for row in heapq.merge(*sources, key=attrgetter("key")):  # Equal keys keep the sources' order.
         if row.key != previous_key:
@@ -107,8 +122,8 @@ def merge_rows(
 class RunWriter:
     """Writes one run from rows that arrive in key order."""
 
-    def __init__(self, objects: ArchiveBackend) -> None:
-        self._objects = objects
+    def __init__(self, backend: ArchiveBackend) -> None:
+        self._backend = backend
         self._index: list[tuple[str, str]] = []
         self._rows: list[Row] = []
         self._page_bytes = self._byte_count = 0
@@ -126,18 +141,18 @@ class RunWriter:
             self._write_page()
         if not self._index:
             return []
-        return [Run(self._objects.put_content(_compress_value(self._index)), self._byte_count)]
+        return [Run(self._backend.put_content(_compress_value(self._index)), self._byte_count)]
 
     def _write_page(self) -> None:
-        digest = self._objects.put_content(_compress_value(self._rows))
+        digest = self._backend.put_content(_compress_value(self._rows))
         self._index.append((self._rows[-1].key, digest))
         self._byte_count += self._page_bytes
         self._rows, self._page_bytes = [], 0
 
 
-def write_run(objects: ArchiveBackend, rows: Iterable[Row]) -> list[Run]:
+def write_run(backend: ArchiveBackend, rows: Iterable[Row]) -> list[Run]:
     """Return the run of `rows`, which have distinct keys, or no run if there are none."""
-    writer = RunWriter(objects)
+    writer = RunWriter(backend)
     for row in sort_rows(rows):
         writer.add_row(row)
     return writer.finish_run()
@@ -149,9 +164,9 @@ class RunCompactor:
     `keeps_deletions` is required if `runs` will be applied on top of older runs.
     """
 
-    def __init__(self, objects: ArchiveBackend, runs: list[Run], *, keeps_deletions: bool) -> None:
+    def __init__(self, backend: ArchiveBackend, runs: list[Run], *, keeps_deletions: bool) -> None:
         self._keeps_deletions = keeps_deletions
-        self._objects = objects
+        self._backend = backend
         self._runs = runs
         # The end index and the steps of each unfinished merge. Later ones cover newer runs.
         self._merges: list[tuple[int, Iterator[None]]] = []
@@ -178,8 +193,8 @@ class RunCompactor:
         return False
 
     def _merge_range(self, start_index: int, end_index: int) -> Iterator[None]:
-        writer = RunWriter(self._objects)
-        for row in merge_rows(self._objects, self._runs[start_index:end_index]):
+        writer = RunWriter(self._backend)
+        for row in merge_rows(self._backend, self._runs[start_index:end_index]):
             if row.value is not None or start_index > 0 or self._keeps_deletions:
                 writer.add_row(row)
             yield
@@ -197,15 +212,23 @@ def decode_page(content: bytes) -> list[Row]:
 
 
 def _iterate_run(
-    objects: ArchiveBackend, run: Run, start_key: str, skips_damage: bool
+    backend: ArchiveBackend, run: Run, start_key: str, skips_damage: bool
 ) -> Iterator[Row]:
     ignored_errors = [DamagedArchiveError] if skips_damage else []
+
+    def read_page(entry: tuple[str, str]) -> bytes | None:
+        with suppress(*ignored_errors):
+            return backend.get_content(entry[1])
+        return None
+
     with suppress(*ignored_errors):
-        index = decode_index(objects.get_content(run.index_digest))
-        for _, digest in index[bisect.bisect_left(index, start_key, key=itemgetter(0)) :]:
-            with suppress(*ignored_errors):
-                rows = decode_page(objects.get_content(digest))
-                yield from rows[bisect.bisect_left(rows, start_key, key=attrgetter("key")) :]
+        index = decode_index(backend.get_content(run.index_digest))
+        entries = index[bisect.bisect_left(index, start_key, key=itemgetter(0)) :]
+        for page in filter(
+            None, map_ahead(read_page, entries, max_request_count=_READ_AHEAD_COUNT)
+        ):
+            rows = decode_page(page)
+            yield from rows[bisect.bisect_left(rows, start_key, key=attrgetter("key")) :]
 
 
 def _compress_value(value: object) -> bytes:

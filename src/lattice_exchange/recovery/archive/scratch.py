@@ -18,11 +18,11 @@ from lattice_exchange.store.blobs import remove_blob_content
 async def copy_store(store: Store) -> AsyncIterator[Snapshot]:
     """Yield a copy of `store` without the content of intact blobs. It only reads `store`."""
     with tempfile.TemporaryDirectory(prefix="lattice-verify-") as directory:
-        objects = DirectoryObjects(Path(directory), is_durable=False)
-        writer = ArchiveWriter(objects)
+        backend = DirectoryObjects(Path(directory), is_durable=False)
+        writer = ArchiveWriter(backend)
         await store.check_integrity()
         position = await store.get_change_position()
-        capture = StoreCapture(store, objects, position, remove_blob_content)
+        capture = StoreCapture(store, backend, position, remove_blob_content)
         await capture.scan_store(iter(()))
         await asyncio.to_thread(writer.commit_capture, capture, 0.0)
         yield writer.snapshot

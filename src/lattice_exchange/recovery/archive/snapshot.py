@@ -1,9 +1,9 @@
 """The state of the store at one commit of an archive."""
 
-import itertools
 import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -15,8 +15,9 @@ from lattice_exchange.recovery.archive.commits import (
     find_commit_number,
     read_commit,
 )
+from lattice_exchange.recovery.archive.concurrency import map_ahead
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DamagedArchiveError
-from lattice_exchange.recovery.archive.runs import Row, load_document, merge_rows
+from lattice_exchange.recovery.archive.runs import Row, load_documents, merge_rows, select_rows
 from lattice_exchange.store.base import Document
 
 
@@ -43,7 +44,7 @@ class SavedStore(Protocol):
 class Snapshot:
     """The `SavedStore` at `commit`. `tail` has the rows that are in no run yet."""
 
-    objects: ArchiveBackend
+    backend: ArchiveBackend
     commit: Commit
     digest: str
     tail: dict[str, Row]
@@ -52,7 +53,7 @@ class Snapshot:
     @property
     def location(self) -> str:
         """The location of the archive."""
-        return self.objects.location
+        return self.backend.location
 
     @property
     def archived_at(self) -> float:
@@ -69,25 +70,24 @@ class Snapshot:
         if (store := self.store_commit) is None:
             return iter(())
         tail = self.tail.values()
-        rows = merge_rows(self.objects, store.runs, tail, prefix, skips_damage=skips_damage)
-        rows = itertools.takewhile(lambda row: row.key.startswith(prefix), rows) if prefix else rows
-        return (row for row in rows if row.value is not None)
+        rows = merge_rows(self.backend, store.runs, tail, prefix, skips_damage=skips_damage)
+        return select_rows(rows, prefix)
 
     def iterate_documents(self, prefix: str = "") -> Iterator[Document]:
         """Yield the documents under `prefix` in key order."""
-        return (load_document(self.objects, row) for row in self.iterate_rows(prefix))
+        return load_documents(self.backend, self.iterate_rows(prefix))
 
 
-def read_snapshot(objects: ArchiveBackend, until: float | None = None) -> Snapshot:
+def read_snapshot(backend: ArchiveBackend, until: float | None = None) -> Snapshot:
     """Return the last state that was archived at or before `until`, or raise `invalid_file`."""
-    if (number := find_commit_number(objects, until)) == 0:
+    if (number := find_commit_number(backend, until)) == 0:
         condition = "" if until is None else f" at or before {format_time(until)}"
-        message = f"{objects.location} has no archived state{condition}"
+        message = f"{backend.location} has no archived state{condition}"
         raise LatticeError(ErrorCode.INVALID_FILE, message)
-    return load_snapshot(objects, number)
+    return load_snapshot(backend, number)
 
 
-def load_snapshot(objects: ArchiveBackend, number: int, store_name: str = STORE_NAME) -> Snapshot:
+def load_snapshot(backend: ArchiveBackend, number: int, store_name: str = STORE_NAME) -> Snapshot:
     """Return the state at commit `number`. Commit 0 is that of a new, empty archive."""
     if number == 0:
         archive_id = secrets.token_hex(8)
@@ -99,21 +99,22 @@ def load_snapshot(objects: ArchiveBackend, number: int, store_name: str = STORE_
             archived_at=0.0,
             stores={},
         )
-        return Snapshot(objects, commit, "", {})
-    last_commit, last_digest = read_commit(objects, number)
+        return Snapshot(backend, commit, "", {})
+    last_commit, last_digest = read_commit(backend, number)
     tail: dict[str, Row] = {}
-    commit = last_commit
+    commit, numbers = last_commit, range(number - 1, last_commit.tail_start - 1, -1)
+    earlier_commits = map_ahead(partial(read_commit, backend), numbers)
     while True:
         if (store := commit.stores.get(store_name)) is not None:
             for row in store.rows:
                 tail.setdefault(row.key, row)
         if commit.number == last_commit.tail_start:
-            return Snapshot(objects, last_commit, last_digest, tail, store_name)
+            return Snapshot(backend, last_commit, last_digest, tail, store_name)
         expected_digest = commit.previous_digest
-        commit, digest = read_commit(objects, commit.number - 1)
+        commit, digest = next(earlier_commits)
         if digest != expected_digest:
             cause = f"commit {commit.number + 1} does not continue commit {commit.number}"
-            raise DamagedArchiveError(objects.location, cause)
+            raise DamagedArchiveError(backend.location, cause)
 
 
 def find_saved_document(saved: SavedStore, key: str) -> Document | None:

@@ -10,22 +10,29 @@ from lattice_exchange.recovery.archive.commits import (
     iterate_commit_numbers,
     read_commit,
 )
+from lattice_exchange.recovery.archive.concurrency import map_ahead
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DamagedArchiveError
 from lattice_exchange.recovery.archive.runs import Row, decode_index, decode_page
 from lattice_exchange.recovery.archive.snapshot import Snapshot
 
 
-def describe_archive_damage(objects: ArchiveBackend) -> Iterator[str]:
+def describe_archive_damage(backend: ArchiveBackend) -> Iterator[str]:
     """Read every commit and each object that one needs, and describe each fault. It blocks."""
-    yield from describe_gaps(objects)
-    checker = _ObjectChecker(objects)
+    yield from describe_gaps(backend)
+    checker = _ObjectChecker(backend)
     expected_digests: dict[int, str] = {}
-    for number in iterate_commit_numbers(objects):
+
+    def try_read_commit(number: int) -> tuple[Commit, str] | DamagedArchiveError:
         try:
-            commit, digest = read_commit(objects, number)
+            return read_commit(backend, number)
         except DamagedArchiveError as error:
-            yield error.message
+            return error
+
+    for result in map_ahead(try_read_commit, iterate_commit_numbers(backend)):
+        if isinstance(result, DamagedArchiveError):
+            yield result.message
             continue
+        (commit, digest), number = result, result[0].number
         if expected_digests.get(number, digest) != digest:
             yield f"commit {number + 1} does not continue commit {number}"
         expected_digests = {number - 1: commit.previous_digest}
@@ -36,9 +43,9 @@ def describe_archive_damage(objects: ArchiveBackend) -> Iterator[str]:
 def describe_skipped_commit(snapshot: Snapshot, until: float) -> Iterator[str]:
     """Describe the commit after `snapshot` if it is unreadable, and so may precede `until` too."""
     number = snapshot.commit.number + 1
-    if snapshot.archived_at < until and number <= find_commit_number(snapshot.objects):
+    if snapshot.archived_at < until and number <= find_commit_number(snapshot.backend):
         try:
-            read_commit(snapshot.objects, number)
+            read_commit(snapshot.backend, number)
         except DamagedArchiveError as error:
             yield (
                 f"{error.message}. The last readable state is of "
@@ -49,8 +56,8 @@ def describe_skipped_commit(snapshot: Snapshot, until: float) -> Iterator[str]:
 class _ObjectChecker:
     """Reads each object once, however many commits need it. It keeps 8 bytes of each digest."""
 
-    def __init__(self, objects: ArchiveBackend) -> None:
-        self._objects = objects
+    def __init__(self, backend: ArchiveBackend) -> None:
+        self._backend = backend
         self._visited_digests: set[int] = set()
         self._problems: list[str] = []
 
@@ -69,10 +76,16 @@ class _ObjectChecker:
             pass
 
     def _read_new_objects(self, digests: Iterable[str]) -> Iterator[bytes]:
-        for digest in digests:
-            if (short_digest := int(digest[:16], 16)) not in self._visited_digests:
-                self._visited_digests.add(short_digest)
-                try:
-                    yield self._objects.get_content(digest)
-                except DamagedArchiveError as error:
-                    self._problems.append(error.message)
+        return filter(None, map_ahead(self._read_object, filter(self._visit_digest, digests)))
+
+    def _visit_digest(self, digest: str) -> bool:
+        is_new = (short_digest := int(digest[:16], 16)) not in self._visited_digests
+        self._visited_digests.add(short_digest)
+        return is_new
+
+    def _read_object(self, digest: str) -> bytes | None:
+        try:
+            return self._backend.get_content(digest)
+        except DamagedArchiveError as error:
+            self._problems.append(error.message)
+            return None

@@ -25,7 +25,7 @@ _MAX_TAIL_COMMIT_COUNT = 64
 
 
 class ArchiveWriter:
-    """Continues the archive in `objects`, or starts one. Its methods block.
+    """Continues the archive in `backend`, or starts one. Its methods block.
 
     After any error, discard the instance.
 
@@ -37,16 +37,16 @@ class ArchiveWriter:
             commit's number and the rows of an earlier state, from which the next capture continues.
     """
 
-    def __init__(self, objects: ArchiveBackend) -> None:
+    def __init__(self, backend: ArchiveBackend) -> None:
         self.needs_base = self.has_damaged_commit = False
         self.load_error: DamagedArchiveError | None = None
-        last_number = find_commit_number(objects)
+        last_number = find_commit_number(backend)
         try:
-            self.snapshot = load_snapshot(objects, last_number)
+            self.snapshot = load_snapshot(backend, last_number)
         except DamagedArchiveError as error:
-            self.snapshot, self.load_error = _load_readable_state(objects, last_number), error
+            self.snapshot, self.load_error = _load_readable_state(backend, last_number), error
             self.has_damaged_commit = True
-        self._objects = objects
+        self._backend = backend
         store = self.snapshot.store_commit
         self._set_runs(list(store.runs) if store else [])
         self._tail_bytes = sum(row.byte_count for row in self.snapshot.tail.values())
@@ -62,7 +62,7 @@ class ArchiveWriter:
             or number - tail_start >= _MAX_TAIL_COMMIT_COUNT
             or self._tail_bytes >= MAX_BUFFER_BYTES
         ):
-            self._runs.extend(write_run(self._objects, tail.values()))
+            self._runs.extend(write_run(self._backend, tail.values()))
             tail, tail_start, self._tail_bytes = {}, number, 0
             self.has_damaged_commit = False
         if capture.is_base:
@@ -79,11 +79,11 @@ class ArchiveWriter:
             archived_at=archived_at,
             stores={STORE_NAME: store},
         )
-        digest = write_commit(self._objects, commit)
+        digest = write_commit(self._backend, commit)
         # A write also succeeds under the mount point of an absent disk, and in an emptied bucket.
         if previous.number > 0:
             self._require_commit(previous.number)
-        self.snapshot = Snapshot(self._objects, commit, digest, tail | capture.rows)
+        self.snapshot = Snapshot(self._backend, commit, digest, tail | capture.rows)
 
     def merge_runs(self, timeout_seconds: float) -> None:
         """Compact the runs for at most `timeout_seconds`. The next commit names the result."""
@@ -93,44 +93,40 @@ class ArchiveWriter:
         except DamagedArchiveError as error:
             self.record_damage(Damage(error))
 
-    def is_recorded(self, damage: Damage) -> bool:
-        """Return whether the next commit repairs `damage` anyway."""
-        return self.has_damaged_commit if damage.is_commit else self.needs_base
-
     def record_damage(self, damage: Damage) -> None:
         """Have the next commit repair `damage`, or raise if the whole archive is absent."""
-        if not self.is_recorded(damage):
+        if not (self.has_damaged_commit if damage.is_commit else self.needs_base):
             self.require_last_commit()
             self.has_damaged_commit |= damage.is_commit
             self.needs_base |= not damage.is_commit
 
     def require_last_commit(self) -> None:
         """Raise if the archive was emptied or unmounted, or another process has continued it."""
-        if self._objects.has_object(build_commit_name(self.snapshot.commit.number + 1)):
-            raise CommitConflictError(self._objects.location)
+        if self._backend.has_object(build_commit_name(self.snapshot.commit.number + 1)):
+            raise CommitConflictError(self._backend.location)
         self._require_commit(self.snapshot.commit.number)
 
     def _require_commit(self, number: int) -> None:
-        if not self._objects.has_object(name := build_commit_name(number)):
-            raise DamagedArchiveError(self._objects.location, f"{name} is missing")
+        if not self._backend.has_object(name := build_commit_name(number)):
+            raise DamagedArchiveError(self._backend.location, f"{name} is missing")
 
     def _set_runs(self, runs: list[Run]) -> None:
         self._runs = runs
-        self._compactor = RunCompactor(self._objects, runs, keeps_deletions=False)
+        self._compactor = RunCompactor(self._backend, runs, keeps_deletions=False)
 
 
-def _load_readable_state(objects: ArchiveBackend, last_number: int) -> Snapshot:
+def _load_readable_state(backend: ArchiveBackend, last_number: int) -> Snapshot:
     """Return the newest readable state, or an empty one, renumbered as commit `last_number`."""
-    snapshot, archive_id, digest = load_snapshot(objects, 0), None, ""
-    for number in iterate_commit_numbers(objects, last_number):
+    snapshot, archive_id, digest = load_snapshot(backend, 0), None, ""
+    for number in iterate_commit_numbers(backend, last_number):
         with suppress(DamagedArchiveError):
-            commit, commit_digest = read_commit(objects, number)
+            commit, commit_digest = read_commit(backend, number)
             archive_id = archive_id or commit.archive_id
             digest = commit_digest if number == last_number else digest
             if commit.archive_id == archive_id:
-                snapshot = load_snapshot(objects, number)
+                snapshot = load_snapshot(backend, number)
                 break
     commit = msgspec.structs.replace(
         snapshot.commit, number=last_number, archive_id=archive_id or snapshot.commit.archive_id
     )
-    return Snapshot(objects, commit, digest, snapshot.tail)
+    return Snapshot(backend, commit, digest, snapshot.tail)

@@ -1,0 +1,147 @@
+"""Copies groups from archives back to the object store, as the store's records require.
+
+Invariants:
+    1. A group that any source or the object store has erased stays erased, and its record dies.
+    2. A group's key is written after its objects, so nodes treat an unfinished group as lost.
+    3. Only missing objects are written, so a repeated call resumes, also while nodes serve.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
+
+from lattice_exchange.exchange.background import map_concurrently
+from lattice_exchange.objects.base import (
+    ObjectDeletedError,
+    ObjectNotFoundError,
+    ObjectStore,
+    ObjectUnavailableError,
+)
+from lattice_exchange.recovery.archive.concurrency import (
+    CONCURRENT_REQUEST_COUNT,
+    process_concurrently,
+)
+from lattice_exchange.recovery.archive.groups import ArchivedGroups, decode_groups, has_content
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.groups.collection import erase_groups
+from lattice_exchange.store.groups.records import (
+    RECORD_PREFIX,
+    Group,
+    GroupStatus,
+    build_object_path,
+)
+from lattice_exchange.store.groups.updates import GroupUpdate
+from lattice_exchange.store.retries import retry_store_call
+
+
+class GroupRestorer:
+    """Restores to `objects` from the first of `sources` that has an intact copy.
+
+    Args:
+        verifies_objects: Read each object that `objects` lists, to replace a damaged one too.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        objects: ObjectStore,
+        sources: Sequence[ArchivedGroups],
+        *,
+        verifies_objects: bool = False,
+    ) -> None:
+        self._store = store
+        self._objects = objects
+        self._sources = sources
+        self._verifies_objects = verifies_objects
+        self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
+
+    async def restore_sold_groups(self) -> list[str]:
+        """Apply the erasures, restore the sold groups, and describe each that remains lost."""
+        await self._apply_erasures()
+        lost_groups = await self._restore_groups(GroupStatus.SOLD)
+        return sorted(describe_lost_group("every source", group) for group in lost_groups)
+
+    async def restore_unsold_groups(self) -> int:
+        """Restore the other groups, and return how many their buyers must upload again."""
+        return len(await self._restore_groups(GroupStatus.LIVE))
+
+    async def _apply_erasures(self) -> None:
+        """End each group that a source has erased since the restored state."""
+
+        async def check_group(group: Group) -> None:
+            if any([await archive.is_erased(group.group_id) for archive in self._sources]):
+                await retry_store_call(self._erase_group, group.group_id)
+
+        await process_concurrently(check_group, iterate_groups(self._store))
+
+    async def _restore_groups(self, status: GroupStatus) -> list[Group]:
+        """Restore the groups that have `status`, and return those that remain incomplete."""
+        lost_groups = []
+
+        async def restore_group(group: Group) -> None:
+            try:
+                if group.status is status and not await self._restore_group(group):
+                    lost_groups.append(group)
+            except ObjectDeletedError:
+                await retry_store_call(self._erase_group, group.group_id)
+
+        await process_concurrently(restore_group, iterate_groups(self._store))
+        return lost_groups
+
+    async def _restore_group(self, group: Group) -> bool:
+        stored_names: set[str] = set()
+        with suppress(ObjectUnavailableError):  # A listing needs every server, and a write two.
+            prefix = f"{build_object_path(group.group_id)}/"
+            stored_names.update(await self._objects.list_objects(prefix))
+        lost_names = []
+
+        async def restore_object(name: str) -> None:
+            async with self._slots:
+                if not await self._restore_object(name, is_listed=name in stored_names):
+                    lost_names.append(name)
+
+        await map_concurrently(restore_object, group.object_names, CONCURRENT_REQUEST_COUNT)
+        await restore_object(group.key_name)
+        return not lost_names
+
+    async def _restore_object(self, name: str, *, is_listed: bool) -> bool:
+        if is_listed and (not self._verifies_objects or await self._is_readable(name)):
+            return True
+        for source in self._sources:
+            if (content := await source.find_object(name)) is not None:
+                await self._objects.put_object(name, content)
+                return True
+        return await self._is_readable(name)
+
+    async def _is_readable(self, name: str) -> bool:
+        try:
+            await self._objects.get_object(name)
+        except ObjectDeletedError:
+            raise
+        except (ObjectNotFoundError, ObjectUnavailableError):
+            return False
+        return True
+
+    async def _erase_group(self, group_id: str) -> None:
+        while True:
+            update = GroupUpdate(self._store)
+            await update.read_documents(group_ids=[group_id])
+            if (group := update.groups.get(group_id)) is not None:
+                update.groups[group_id] = group.mark_dead(self._store.read_time())
+            if await update.commit_changes():
+                return await erase_groups(self._store, self._objects, [group_id])
+
+
+async def iterate_groups(store: Store) -> AsyncIterator[Group]:
+    """Yield the groups to which documents of `store` refer, without those of damaged records."""
+    after = None
+    while page := await retry_store_call(store.export_documents, after, RECORD_PREFIX):
+        for group in filter(has_content, decode_groups(page)):
+            yield group
+        after = page[-1].key
+
+
+def describe_lost_group(holder: str, group: Group) -> str:
+    """Return the problem of a sold `group` whose key or objects `holder` lacks."""
+    referrer = min(key for key, purge_at in group.references.items() if purge_at is None)
+    return f"{holder} lacks an intact copy of group {group.group_id}, which {referrer} needs"
