@@ -17,6 +17,7 @@ REPLICATED_PATHS = (
     "system/test_cluster_command.py",
     "system/test_console_outage.py",
     "system/test_deployment.py",
+    "system/test_load_benchmark.py",
     "system/test_monitoring.py",
     "system/test_restore_drill.py",
     "system/test_tracing.py",

@@ -20,8 +20,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from benchmarks.gateway.listings import ListingWriter, draw_table
 from benchmarks.gateway.sessions import ScriptedSession, start_sessions
-from benchmarks.load.multi_host.scripted_sellers import ListingWriter, draw_table
 from lattice_exchange.exchange.background import map_concurrently, run_in_background
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_keys import MarketKeys

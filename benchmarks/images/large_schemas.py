@@ -18,7 +18,7 @@ from threading import Thread
 import numpy as np
 import psutil
 
-from benchmarks.load.enroll import read_peak_rss_bytes
+from benchmarks.load.resources import read_peak_rss_bytes
 from benchmarks.load.workload import MODELS, read_rows
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, processes
 from lattice_exchange.simulation.ground_truth import measure_true_gain

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.load import large_market, replay, workload
+from benchmarks.load import large_market, workload
 from lattice_exchange.exchange.market.copy_tests import CopyTest
 from lattice_exchange.exchange.market.index_entries import IndexEntry
 from lattice_exchange.exchange.market.worker_state import load_market
@@ -104,8 +104,8 @@ def main() -> None:
     indices = range(_TEMPLATE_COUNT)
     evidence = {format_seller_id(x): large_market.load_seller_evidence(root, x) for x in indices}
     templates = list(build_simulated_market(context, evidence).profiles.values())
-    slot = workload.create_slots(MarketDirectory(root), ["b0000"], random)[0]
-    session = TaskSession(prepare_task(context, replay.build_task_data(slot)))
+    data = workload.read_task_data(MarketDirectory(root), "b0000", workload.MODELS[0])
+    session = TaskSession(prepare_task(context, data))
     steps = measure_index(
         ProfileGenerator(templates, random), session, arguments.state, arguments.sellers
     )

@@ -13,11 +13,16 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.load import market, replay
+from benchmarks.load import replay
+from benchmarks.load.markets.generation import MARKET_SPECS, Stream, create_market, draw_table
 from lattice_exchange.simulation.cluster.options import get_core_count
 from lattice_exchange.simulation.evidence import SellerEvidence, simulate_evidence
-from lattice_exchange.simulation.generation import SyntheticMarket
-from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
+from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket
+from lattice_exchange.simulation.market_directory import (
+    MarketDirectory,
+    MarketManifest,
+    format_seller_id,
+)
 from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.statistics.context import MarketContext
 from testing.caching import load_or_compute
@@ -39,10 +44,7 @@ def load_seller_evidence(root: Path, index: int) -> SellerEvidence:
     def simulate_seller() -> SellerEvidence:
         manifest, context = MarketDirectory(root).read_manifest(), load_context(root)
         row_counts = [seller.row_count for seller in manifest.sellers.values()]
-        source = SyntheticMarket(market.build_market_spec(manifest.width, seed=manifest.seed))
-        site, random = source.draw_seller_site(index)
-        blocks = site.sample_blocks(row_counts[index % len(row_counts)], random)
-        features, labels = map(np.concatenate, zip(*blocks, strict=True))
+        features, labels = _draw_seller_rows(manifest, index, row_counts[index % len(row_counts)])
         table = build_table(context.transform, features.astype(np.float16), labels)
         noise = np.random.default_rng(zlib.crc32(seller_id.encode()))
         return simulate_evidence(context, seller_id, table, noise)
@@ -75,6 +77,18 @@ def repeat_evidence(root: Path, index: int, distinct_count: int) -> SellerEviden
     ]
 
 
+def _draw_seller_rows(
+    manifest: MarketManifest, index: int, row_count: int
+) -> tuple[np.ndarray, np.ndarray]:
+    if manifest.source in MARKET_SPECS:
+        market = create_market(manifest.source, seed=manifest.seed)
+        random = market.create_random(Stream.SELLER_ROWS, index)
+        return draw_table(market.draw_seller_site(index), row_count, random)[:2]
+    source = SyntheticMarket(MarketSpec(family=manifest.source, seed=manifest.seed))
+    site, random = source.draw_seller_site(index)
+    return tuple(map(np.concatenate, zip(*site.sample_blocks(row_count, random), strict=True)))
+
+
 def _store_evidence(root: Path, index: int) -> None:
     load_seller_evidence(root, index)
 
@@ -82,7 +96,7 @@ def _store_evidence(root: Path, index: int) -> None:
 def main() -> None:
     """Simulate the sellers that have no evidence yet, on all cores."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--market", type=Path, required=True, help="from benchmarks.load.market")
+    parser.add_argument("--market", type=Path, required=True, help="a generated market directory")
     parser.add_argument("--sellers", type=int, default=4_000)
     arguments = parser.parse_args()
     load_context(arguments.market)

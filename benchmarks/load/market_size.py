@@ -12,8 +12,9 @@ import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
-from functools import partial
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -22,10 +23,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.gateway.sessions import ScriptedSession, start_sessions
 from benchmarks.load import large_market, resources, workload
-from benchmarks.load.runner.api_client import MarketClients
-from benchmarks.load.runner.driver import LoadDriver, Rates
-from benchmarks.load.runner.faults import SellerFaults, list_sellers_by_popularity
-from benchmarks.load.runner.report import summarize_period
+from benchmarks.load.harness import commands, enrollment
+from benchmarks.load.harness.observer import observe_market
+from benchmarks.load.harness.report import Report
+from benchmarks.load.harness.setup import Host, Setup, create_local_layout
+from benchmarks.load.harness.workloads import WORKLOADS, Workload
+from benchmarks.load.markets.generation import MARKET_SPECS, MarketSpec
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE
 from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, Sketch
@@ -39,13 +42,13 @@ from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import SKETCH_RHO_VALUES
-from lattice_exchange.protocol.api_operator import AdmissionRequest, Quota, SettingsUpdate
+from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.message_types import Message
 from lattice_exchange.protocol.gateway.seller_messages import Policy, Refusal, RefusalCode
 from lattice_exchange.protocol.gateway.training_messages import Budget
 from lattice_exchange.protocol.network.tls import TlsFiles
-from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, read_state
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
 from lattice_exchange.store.config import open_store
 from lattice_exchange.valuation.types import ReleasedSketch
@@ -120,6 +123,31 @@ def encode_sketch(
     )
 
 
+@dataclass(frozen=True, kw_only=True)
+class ClusterHost(Host):
+    """A local cluster as the harness's only host. Scripted sellers never fail, and cannot sell."""
+
+    market_spec: MarketSpec
+    faulty_seller_ids = ()
+
+    @cached_property
+    def setup(self) -> Setup:
+        return Setup(
+            workload_name="wide", market_spec=self.market_spec, layout=create_local_layout()
+        )
+
+    @property
+    def workload(self) -> Workload:
+        return replace(WORKLOADS["wide"], purchase_share=0.0)
+
+    @property
+    def api_urls(self) -> list[str]:
+        return read_state(self.directory).api_urls
+
+    def read_buyer_api_key(self, buyer_index: int) -> str:
+        return read_state(self.directory).buyer_api_keys[_BUYER_IDS[buyer_index]]
+
+
 class Measurement:
     """Sends all requests to the last node."""
 
@@ -172,27 +200,19 @@ class Measurement:
             if quote_count:
                 self._measure_quotes(client, task.task_id, quote_count, label)
 
-    async def measure_load(self, quotes_per_hour: float, duration_seconds: float) -> None:
-        """Run the wide workload on all nodes, and print the CPU time and the fetches of a quote."""
-        cluster, state = self._cluster, self._cluster.state
-        rates = Rates(
-            quotes_per_hour / 3_600, workload.QUOTES_PER_TASK["wide"], workload_name="wide"
-        )
-        with closing(MarketClients(state)) as clients:
-            clients.operator.update_settings(
-                SettingsUpdate(default_quota=Quota(tasks_per_day=10**6))
-            )
-            seller_ids = await list_sellers_by_popularity(clients)
-            faults = SellerFaults(state, seller_ids, 0)
-            driver = LoadDriver(state, cluster.market, clients, faults, seller_ids, seed=0)
-            await driver.create_tasks("load", concurrency=2)
-            with self.record_step("load") as figures:
-                before = resources.measure_resources(state, cluster.state_directory)
-                with self._record_profile_loads(figures):
-                    observations = await driver.run_period(rates, duration_seconds, 60)
-                after = resources.measure_resources(state, cluster.state_directory)
-                figures |= summarize_period(observations, duration_seconds, before, after)
-                figures["violations"] = driver.checker.violations
+    def measure_load(self, host: Host, sessions_per_hour: float, duration_seconds: float) -> None:
+        """Run the wide workload on all nodes. Print its report, CPU time and profile fetches."""
+        with host.create_operator_client() as operator:
+            enrollment.raise_daily_quotas(operator)
+        host.results_directory.mkdir()
+        options = commands.RunOptions(run_index=0, periods=[(sessions_per_hour, duration_seconds)])
+        with (
+            self.record_step("load") as figures,
+            self._record_profile_loads(figures),
+            observe_market(host, options.run_index),
+        ):
+            commands.send_load(host, options)
+        print(Report(host, host.results_directory, options.run_index).format_text())
 
     def measure_start(self, name: str, *, is_empty: bool) -> None:
         """Restart the node, and time its first answers."""
@@ -219,7 +239,7 @@ class Measurement:
             self._record_profile_loads(figures),
         ):
             for _ in range(count):
-                size = int((workload.MAX_MIX_SIZE + 1) ** random.random())
+                size = int((WORKLOADS["wide"].max_mix_size + 1) ** random.random())
                 indices = random.choice(self._seller_count, size, replace=False).tolist()
                 started_at = time.monotonic()
                 client.request_quote(task_id, list(map(format_seller_id, indices)))
@@ -274,7 +294,7 @@ def main() -> None:
     add("--replicas", type=int, choices=(1, 3), default=3)
     add("--workers", type=int, default=8, help="of each node")
     add("--quotes", type=int, default=200, help="named quotes of each model kind")
-    add("--rate", type=float, default=36_000, help="quotes an hour of the wide workload")
+    add("--rate", type=float, default=900, help="sessions an hour of the wide workload")
     add("--seconds", type=float, default=300, help="duration of the wide workload")
     add("--settings", default="{}", help="JSON with further fields of ExchangeConfig")
     arguments = parser.parse_args()
@@ -295,7 +315,14 @@ def main() -> None:
                 measurement.wait_until_offered()
             for index, model in enumerate(workload.MODELS):
                 measurement.measure_task(_BUYER_IDS[index], index, arguments.quotes, model.kind)
-            asyncio.run(measurement.measure_load(arguments.rate, arguments.seconds))
+            seed = MarketDirectory(arguments.market).read_manifest().seed
+            sizes = {
+                "seller_count": arguments.sellers,
+                "buyer_count": len(_BUYER_IDS),
+                "seed": seed,
+            }
+            host = ClusterHost(directory, market_spec=replace(MARKET_SPECS["wide"], **sizes))
+            measurement.measure_load(host, arguments.rate, arguments.seconds)
             measurement.measure_disk()
             measurement.measure_start("restart", is_empty=False)
             measurement.measure_start("empty_start", is_empty=True)

@@ -9,11 +9,12 @@ import asyncio
 import itertools
 import json
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from benchmarks.load.workload import compute_zipf_weights, iterate_arrival_times
+from benchmarks.load.markets.patients import compute_zipf_weights
 from lattice_exchange.client.network.dispatcher import Dispatcher
 from lattice_exchange.client.network.event_loop import get_loop_time
 from lattice_exchange.client.network.messages import Failure, Request, Response
@@ -25,6 +26,7 @@ from testing.open_loop import start_scheduled_calls
 from testing.simulated_nodes import Costs, SimulatedCluster, SimulatedNode, run_cluster
 from testing.virtual_time import VirtualTimeLoop
 
+BURST_PERIOD_SECONDS, BURST_SECONDS, BURST_FACTOR = 30.0, 2.0, 2.0
 WARM_UP_SECONDS = 30.0
 TASKS_PER_BUYER = 2
 # Afterwards, an unfinished call is a miss.
@@ -135,7 +137,7 @@ class BuyerConnections:
 
 
 class Simulation:
-    """One run. As in `benchmarks.load`, a task is in use until its successor has been searched."""
+    """One run. A task is in use until its successor has been searched."""
 
     def __init__(self, scenario: Scenario, cluster: SimulatedCluster, seed: int) -> None:
         self._scenario, self._cluster = scenario, cluster
@@ -234,6 +236,19 @@ async def run_scenario(scenario: Scenario, seed: int) -> list[dict[str, float]]:
         scenario.node_count, scenario.worker_count, scenario.costs, seed
     ) as cluster:
         return await Simulation(scenario, cluster, seed).run()
+
+
+def iterate_arrival_times(
+    mean_rate: float, duration_seconds: float, random: np.random.Generator
+) -> Iterator[float]:
+    """Yield Poisson arrivals at `mean_rate` a second, with a burst at the end of every period."""
+    burst_share = BURST_SECONDS / BURST_PERIOD_SECONDS
+    peak_rate = BURST_FACTOR * mean_rate / (1 + (BURST_FACTOR - 1) * burst_share)
+    seconds = 0.0
+    while mean_rate and (seconds := seconds + random.exponential(1 / peak_rate)) < duration_seconds:
+        is_burst = seconds % BURST_PERIOD_SECONDS >= BURST_PERIOD_SECONDS - BURST_SECONDS
+        if is_burst or random.random() < 1 / BURST_FACTOR:
+            yield seconds
 
 
 def main() -> None:

@@ -5,6 +5,7 @@ Equal arguments give equal requests, so `--compare` shows how the answers change
 """
 
 import argparse
+import itertools
 import json
 import os
 import sys
@@ -21,6 +22,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.load import workload
+from benchmarks.load.harness.traffic import QuoteRequest, RequestGenerator
+from benchmarks.load.harness.workloads import WORKLOADS
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.exchange.workers.fork_server import build_worker_environment
 from lattice_exchange.exchange.workers.shared_cache import (
@@ -30,7 +33,7 @@ from lattice_exchange.exchange.workers.shared_cache import (
     TaskResultCache,
     create_cache_memory,
 )
-from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT, QuoteRequest
+from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
 from lattice_exchange.simulation.evidence import (
     SellerEvidence,
     build_simulated_market,
@@ -58,34 +61,32 @@ class Replay:
 
     context: MarketContext
     market: Market
-    generator: workload.RequestGenerator
+    generator: RequestGenerator
     cache: SharedCache
     cache_directory: Path
     cpu_seconds: Counter[str] = field(default_factory=Counter)
     call_counts: Counter[str] = field(default_factory=Counter)
     answers: list[list[float]] = field(default_factory=list)
 
-    def run_task(self, slot: workload.TaskSlot, quote_count: int) -> None:
+    def run_task(self, buyer_id: str, data: TaskData, quote_count: int) -> None:
         """Prepare the task, rank and search the market, and request the quotes."""
-        data = build_task_data(slot)
-        key = f"{slot.buyer_id}-{slot.model.kind}"
+        key = f"{buyer_id}-{data.model.kind}"
 
         def train_networks() -> TrainedNetworks:
-            with self._record_time(f"{slot.model.kind}_new_training_rows"):
+            with self._record_time(f"{data.model.kind}_new_training_rows"):
                 prepare_task(self.context, data, networks=(networks := TrainedNetworks()))
             return networks
 
         networks = load_or_compute(self.cache_directory / f"{key}.pickle", train_networks)
-        with self._record_time(f"{slot.model.kind}_new_task"):
+        with self._record_time(f"{data.model.kind}_new_task"):
             task = prepare_task(self.context, data, networks=networks)
         valuator = Valuator(task, TaskResultCache(self.cache, key))
         with self._record_time("ranking"):
             rank_market(valuator, self.market)
         with self._record_time("first_search"):
-            self._value_request(valuator, workload.build_first_request(""))
-        for _ in range(quote_count):
-            request = self.generator.draw_request(slot)
-            kind = "search" if request.is_search else f"{slot.model.kind}_{data.weighting}_mix"
+            self._value_request(valuator, QuoteRequest("search", max_seller_count=9))
+        for request in self.generator.draw_requests(quote_count):
+            kind = "search" if request.is_search else f"{data.model.kind}_{data.weighting}_mix"
             with self._record_time("quote"), self._record_time(kind):
                 self._value_request(valuator, request)
 
@@ -105,13 +106,6 @@ class Replay:
         self.call_counts[name] += 1
 
 
-def build_task_data(slot: workload.TaskSlot) -> TaskData:
-    """Return the initial task of `slot`."""
-    version = slot.get_initial_task()
-    rows = (*convert_rows(version.train), *convert_rows(version.validation))
-    return TaskData(*rows, slot.model, version.metric, version.weighting)
-
-
 def rank_market(valuator: Valuator, market: Market) -> Screening:
     """Do the work of a default ranking's jobs, one after another."""
     session = valuator.session
@@ -127,7 +121,7 @@ def main() -> None:
     add = parser.add_argument
     add("--market", type=Path, required=True)
     add("--buyers", nargs="+", help="each has two tasks; default: six, which cover all objectives")
-    add("--quotes", type=int, default=workload.QUOTES_PER_TASK["wide"], help="quotes of each task")
+    add("--quotes", type=int, default=WORKLOADS["wide"].quote_count, help="quotes of each task")
     add("--seed", type=int, default=0)
     add("--output", type=Path, help="NPY file for the answers")
     add("--compare", type=Path, help="an earlier --output; prints the mean and largest change")
@@ -135,15 +129,17 @@ def main() -> None:
     directory, random = MarketDirectory(arguments.market), np.random.default_rng(arguments.seed)
     context = load_context(directory)
     market = build_simulated_market(context, load_evidence(directory, context))
-    generator = workload.RequestGenerator(list(market.profiles), random)
+    generator = RequestGenerator(WORKLOADS["wide"], list(market.profiles), random)
     with create_cache_memory(_CACHE_BYTES) as memory:
         cache = SharedCache(memory.fileno(), LOCAL_CACHE_BYTES)
     with create_cache_memory(_CACHE_BYTES) as memory:  # That of a node with eight workers.
         TABLE_CACHE.shared_lookup = SharedTables(memory.fileno()).get_or_compute
     replay = Replay(context, market, generator, cache, directory.root)
     buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
-    for slot in workload.create_slots(directory, buyer_ids, random):
-        replay.run_task(slot, arguments.quotes)
+    for buyer_id, model in itertools.product(buyer_ids, workload.MODELS):
+        replay.run_task(
+            buyer_id, workload.read_task_data(directory, buyer_id, model), arguments.quotes
+        )
     counts = sorted(replay.call_counts.items())
     report = {name: round(1e3 * replay.cpu_seconds[name] / count, 1) for name, count in counts}
     if arguments.output:
@@ -157,7 +153,7 @@ def main() -> None:
 
 def load_context(directory: MarketDirectory) -> MarketContext:
     """Return the context of the market's reference set."""
-    reference = convert_rows(workload.read_rows(directory.reference_path))
+    reference = workload.convert_rows(workload.read_rows(directory.reference_path))
     class_count = directory.read_manifest().class_count
     # The evidence belongs to one transform, and another processor would fit a different one.
     path = directory.root / "transform.pickle"
@@ -185,11 +181,6 @@ def _simulate_seller(
     )
     random = np.random.default_rng(zlib.crc32(seller_id.encode()))
     return simulate_evidence(context, seller_id, table, random)
-
-
-def convert_rows(rows: workload.Rows) -> workload.Rows:
-    """Return `rows` with the types of a decoded upload."""
-    return rows[0].astype(np.float32), rows[1].astype(int)
 
 
 if __name__ == "__main__":

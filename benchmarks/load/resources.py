@@ -88,3 +88,9 @@ def measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:
             with suppress(psutil.Error):
                 usage.cpu_seconds["driver"] += sum(process.cpu_times()[:4])
     return usage
+
+
+def read_peak_rss_bytes(process: psutil.Process) -> int:
+    """Return the high-water mark of the resident set, which Linux records."""
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return sum(int(line.split()[1]) << 10 for line in status.splitlines() if "VmHWM" in line)

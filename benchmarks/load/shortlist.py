@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.load import large_market, replay, workload
+from benchmarks.load import large_market, workload
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
 from lattice_exchange.simulation.cluster.options import get_core_count
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
@@ -89,8 +89,8 @@ def load_valuator(arguments: argparse.Namespace, task_index: int) -> Valuator:
     """Return the valuator of one of the buyers' tasks."""
     buyer_id = arguments.buyers[task_index // len(workload.MODELS)]
     model, root = workload.MODELS[task_index % len(workload.MODELS)], arguments.market
-    slot = workload.TaskSlot(MarketDirectory(root), buyer_id, model, np.random.default_rng(0))
-    prepare = partial(prepare_task, large_market.load_context(root), replay.build_task_data(slot))
+    data = workload.read_task_data(MarketDirectory(root), buyer_id, model)
+    prepare = partial(prepare_task, large_market.load_context(root), data)
     return Valuator(load_or_compute(arguments.cache / f"task-{task_index}", prepare))
 
 

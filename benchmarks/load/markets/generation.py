@@ -2,11 +2,10 @@
 
 import itertools
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from enum import IntEnum
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -14,9 +13,11 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.load.markets.patients import DIAGNOSIS, SCREENING, PatientPopulation
 from benchmarks.load.markets.rows import Population, Rows, Site, concatenate_rows
-from benchmarks.load.markets.wide import WidePopulation
+from benchmarks.load.markets.wide import AgedPopulation, WidePopulation
 from lattice_exchange.simulation.market_directory import (
     MarketDirectory,
+    MarketManifest,
+    SellerSummary,
     format_buyer_id,
     format_seller_id,
     write_table,
@@ -29,7 +30,8 @@ BLOCK_ROW_COUNT = 8_192
 class MarketSpec:
     """The sizes of a market. Each pair is the range of a log-uniform row count.
 
-    Sellers' sizes follow a power law from the upper to the lower end of `seller_rows`.
+    Sellers' sizes follow a power law from the upper to the lower end of `seller_rows`. Only `aged`
+    has a second `encoder_version`.
     """
 
     name: str
@@ -41,6 +43,7 @@ class MarketSpec:
     seller_rows: tuple[int, int] = (20_000, 2_000_000)
     buyer_count: int = 60
     seed: int = 0
+    encoder_version: int = 1
 
 
 MARKET_SPECS = {
@@ -66,10 +69,12 @@ MARKET_SPECS = {
         reference_row_count=4_000,
     ),
 }
-_POPULATIONS: dict[str, Callable[[np.random.Generator], Population]] = {
-    "wide": WidePopulation,
-    "diagnosis": partial(PatientPopulation, DIAGNOSIS),
-    "screening": partial(PatientPopulation, SCREENING),
+MARKET_SPECS["aged"] = replace(MARKET_SPECS["wide"], name="aged")
+_POPULATIONS: dict[str, Callable[[MarketSpec, np.random.Generator], Population]] = {
+    "wide": lambda _, random: WidePopulation(random),
+    "diagnosis": lambda _, random: PatientPopulation(DIAGNOSIS, random),
+    "screening": lambda _, random: PatientPopulation(SCREENING, random),
+    "aged": lambda spec, random: AgedPopulation(random, spec.encoder_version),
 }
 
 
@@ -96,7 +101,7 @@ class WorkloadMarket:
 
     def __init__(self, spec: MarketSpec) -> None:
         self.spec = spec
-        self.population = _POPULATIONS[spec.name](self.create_random(Stream.POPULATION))
+        self.population = _POPULATIONS[spec.name](spec, self.create_random(Stream.POPULATION))
         min_count, max_count = spec.seller_rows
         positions = np.log(np.arange(1, spec.seller_count + 1)) / np.log(max(2, spec.seller_count))
         row_counts = (max_count * (min_count / max_count) ** positions).round().astype(int)
@@ -147,7 +152,7 @@ class WorkloadMarket:
             self.seller_row_counts[index],
             directory.get_seller_path(format_seller_id(index)),
         )
-        _write_blocks(path, self.iterate_seller_blocks(index), int(row_count), has_record_ids=True)
+        write_blocks(path, self.iterate_seller_blocks(index), int(row_count), first_record_id=0)
 
     def write_buyer(self, directory: MarketDirectory, index: int) -> None:
         """Write a buyer's first training and validation rows, and `test.npz` beside them."""
@@ -162,18 +167,11 @@ def create_market(name: str, **fields) -> WorkloadMarket:
     return WorkloadMarket(replace(MARKET_SPECS[name], **fields))
 
 
-def write_market(
-    market: WorkloadMarket,
-    output_directory: Path,
-    *,
-    seller_indices: Iterable[int] | None = None,
-    buyer_indices: Iterable[int] | None = None,
-) -> MarketDirectory:
-    """Write the reference set and the given parties, by default all, on all cores."""
+def write_market(market: WorkloadMarket, output_directory: Path) -> MarketDirectory:
+    """Write the market directory, with a thread for each core."""
     directory, spec = MarketDirectory(Path(output_directory)), market.spec
     directory.require_no_market()
-    seller_indices = range(spec.seller_count) if seller_indices is None else seller_indices
-    buyer_indices = range(spec.buyer_count) if buyer_indices is None else buyer_indices
+    seller_indices, buyer_indices = range(spec.seller_count), range(spec.buyer_count)
     largest_first = sorted(seller_indices, key=lambda index: -market.seller_row_counts[index])
     write_rows(directory.reference_path, market.draw_reference_rows())
     with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
@@ -181,6 +179,22 @@ def write_market(
         futures += [executor.submit(market.write_buyer, directory, x) for x in buyer_indices]
     for future in futures:
         future.result()
+    sellers = {
+        format_seller_id(index): SellerSummary(
+            int(row_count), round(site.label_error_rate, 4), site.has_systematic_errors
+        )
+        for index, row_count in enumerate(market.seller_row_counts)
+        for site in [market.draw_seller_site(index)]
+    }
+    manifest = MarketManifest(
+        source=spec.name,
+        seed=spec.seed,
+        width=market.population.width,
+        class_count=market.population.class_count,
+        sellers=sellers,
+        buyer_ids=list(map(format_buyer_id, buyer_indices)),
+    )
+    directory.write_manifest(manifest)
     return directory
 
 
@@ -197,15 +211,17 @@ def draw_table(site: Site, row_count: int, random: np.random.Generator) -> Rows:
 
 def write_rows(path: Path, rows: Rows) -> None:
     """Write `rows` as an NPZ file."""
-    _write_blocks(path, iter([rows]), len(rows.labels), has_record_ids=False)
+    write_blocks(path, iter([rows]), len(rows.labels))
 
 
-def _write_blocks(
-    path: Path, blocks: Iterator[Rows], row_count: int, *, has_record_ids: bool
+def write_blocks(
+    path: Path, blocks: Iterator[Rows], row_count: int, *, first_record_id: int | None = None
 ) -> None:
+    """Stream `row_count` rows into an NPZ file. Only rows with patients can get record IDs."""
     first_block = next(blocks)
     # `write_table` writes this array after it has consumed the blocks, which fill it.
     patients = None if first_block.patients is None else np.empty(row_count, np.int64)
+    has_record_ids = patients is not None and first_record_id is not None
 
     def iterate_pairs() -> Iterator[tuple[np.ndarray, np.ndarray]]:
         start = 0
@@ -221,5 +237,5 @@ def _write_blocks(
         shape=(row_count, first_block.features.shape[1]),
         dtype=np.float16,
         patients=patients,
-        record_ids=np.arange(row_count) if has_record_ids and patients is not None else None,
+        record_ids=first_record_id + np.arange(row_count) if has_record_ids else None,
     )

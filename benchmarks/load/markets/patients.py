@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from benchmarks.load.markets.rows import Rows
+from benchmarks.load.markets.rows import MAX_PATIENT_ID, Rows
 from lattice_exchange.simulation.families.base import draw_categories, draw_normal, draw_tail_scales
 
 _SPECTRUM_EXPONENT = 0.35
@@ -19,7 +19,6 @@ _TAIL_DEGREES_OF_FREEDOM = 12
 _PATIENT_DEVIATION = 0.5
 _SITE_DEVIATION = 0.2
 _CARELESS_SELLER_SHARE = 0.1
-_MAX_PATIENT_ID = 2**53
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -119,6 +118,7 @@ class PatientSite:
     class_probabilities: np.ndarray
     label_transitions: np.ndarray
     mean_patient_rows: float
+    has_systematic_errors = False
 
     @property
     def label_error_rate(self) -> float:
@@ -149,7 +149,7 @@ class PatientSite:
         features += latent @ self.encoder_weights
         features += self.encoder_biases
         np.maximum(features, 0, out=features)
-        patients = random.integers(_MAX_PATIENT_ID, size=patient_count)[patient_indices]
+        patients = random.integers(MAX_PATIENT_ID, size=patient_count)[patient_indices]
         return Rows(features.astype(np.float16), labels[lesion_indices].astype(np.int16), patients)
 
 

@@ -5,6 +5,9 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+# Patient IDs are random, so that no two draws share one.
+MAX_PATIENT_ID = 2**53
+
 
 class Rows(NamedTuple):
     """Float16 features, recorded labels, and patient IDs if the market has patients."""
@@ -33,9 +36,11 @@ class Site(Protocol):
 
     Attributes:
         label_error_rate: The expected share of wrong labels, averaged over the site's classes.
+        has_systematic_errors: Whether most rows of a frequent class get one wrong label.
     """
 
     label_error_rate: float
+    has_systematic_errors: bool
 
     def draw_rows(self, row_count: int, random: np.random.Generator) -> Rows:
         """Draw rows of new patients. A patient's rows are adjacent."""

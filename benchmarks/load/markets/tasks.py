@@ -59,7 +59,7 @@ def iterate_tasks(
     The first task of series 0 has the rows of the market directory. Its model is logistic for
     an even `buyer_index`, and otherwise an MLP.
     """
-    name = market.spec.name
+    name = "wide" if market.spec.name == "aged" else market.spec.name
     random = market.create_random(Stream.TASKS, buyer_index, series_index)
     site = market.draw_buyer_sites(buyer_index)[0]
     class_weight = None if name == "wide" else "balanced"

@@ -1,10 +1,10 @@
-"""The population of `wide` and `aged`: eight classes in 768 features, without patients."""
+"""The populations of `wide` and `aged`: eight classes in 768 features."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from benchmarks.load.markets.rows import Rows
+from benchmarks.load.markets.rows import MAX_PATIENT_ID, Rows
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal
 from lattice_exchange.simulation.families.dermatology import DermatologyFamily
@@ -44,6 +44,10 @@ class _WideSite:
     source: sites.Site
 
     @property
+    def has_systematic_errors(self) -> bool:
+        return self.source.label_errors.is_systematic
+
+    @property
     def label_error_rate(self) -> float:
         correct_rates = np.diag(self.source.label_errors.transitions)
         return float(1 - correct_rates[self.source.class_probabilities > 0].mean())
@@ -62,13 +66,40 @@ class WidePopulation:
 
     def draw_seller_site(self, random: np.random.Generator) -> _WideSite:
         """Draw a clinic with missing classes, label errors and repeated lesions."""
-        return _WideSite(sites.draw_seller_site(self._family, random))
+        return self._wrap_site(sites.draw_seller_site(self._family, random))
 
     def draw_buyer_sites(self, random: np.random.Generator) -> tuple[_WideSite, _WideSite]:
         """Draw one site for both uses, because accuracy depends on the class probabilities."""
-        site = _WideSite(sites.draw_buyer_site(self._family, random))
+        site = self._wrap_site(sites.draw_buyer_site(self._family, random))
         return site, site
 
     def draw_reference_site(self, random: np.random.Generator) -> _WideSite:
         """Draw a strongly shifted site."""
-        return _WideSite(sites.draw_reference_site(self._family, random))
+        return self._wrap_site(sites.draw_reference_site(self._family, random))
+
+    def _wrap_site(self, source: sites.Site) -> _WideSite:
+        return _WideSite(source)
+
+
+@dataclass(frozen=True)
+class _AgedSite(_WideSite):
+    encoder_weights: np.ndarray | None
+
+    def draw_rows(self, row_count: int, random: np.random.Generator) -> Rows:
+        features, labels = self.source.sample_rows(row_count, random)
+        if self.encoder_weights is not None:
+            features = (features @ self.encoder_weights).clip(min=-1)
+        patients = random.integers(MAX_PATIENT_ID, size=row_count)
+        return Rows(features.astype(np.float16), labels.astype(np.int16), patients)
+
+
+class AgedPopulation(WidePopulation):
+    """`WidePopulation` with one row a patient. Both encoder versions draw the same records."""
+
+    def __init__(self, random: np.random.Generator, encoder_version: int) -> None:
+        super().__init__(random)
+        weights = draw_normal(random, self.width, self.width, scale=self.width**-0.5)
+        self._encoder_weights = weights if encoder_version > 1 else None
+
+    def _wrap_site(self, source: sites.Site) -> _WideSite:
+        return _AgedSite(replace(source, duplicate_share=0.0), self._encoder_weights)

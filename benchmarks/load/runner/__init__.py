@@ -1,1 +1,0 @@
-"""Sends, checks and summarizes the load of one run."""
