@@ -67,6 +67,11 @@ class MongoConfig(StoreSettings, frozen=True, tag="mongodb"):
         )
 
 
+def format_address(host: str, port: int | None) -> str:
+    """Return `host:port`, with brackets around an IPv6 address."""
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 def compute_object_port(database_port: int) -> int:
     """Return the default port of the object server beside the database on `database_port`."""
     port = database_port + _OBJECT_PORT_OFFSET

@@ -18,7 +18,7 @@ from lattice_exchange.store.mongodb_store.replica_health import (
     find_suspected_address,
 )
 from lattice_exchange.store.mongodb_store.replica_link import ReplicaLink, ServerProcess, VoterView
-from lattice_exchange.store.settings import MongoConfig
+from lattice_exchange.store.settings import MongoConfig, format_address
 
 T = TypeVar("T")
 ReplicaCall = Callable[[ReplicaLink], Awaitable[T]]
@@ -60,7 +60,7 @@ class ReplicaGroup:
             (item.last_write_date or 0.0 for item in servers.values()), default=0.0
         )
         for (host, port), server in servers.items():
-            if (address := f"{host}:{port}") not in self._links:
+            if (address := format_address(host, port)) not in self._links:
                 self._links[address] = ReplicaLink(address, self._config)
             penalty_seconds = _PRIMARY_PENALTY_SECONDS if server.is_writable else 0.0
             lag_seconds = last_write_time - (server.last_write_date or 0.0)

@@ -74,7 +74,7 @@ from lattice_exchange.store.mongodb_store.transactions import (
     find_fields,
 )
 from lattice_exchange.store.purge_clock import PurgeClock
-from lattice_exchange.store.settings import MongoConfig
+from lattice_exchange.store.settings import MongoConfig, format_address
 from lattice_exchange.tracing.spans import start_span
 
 T = TypeVar("T")
@@ -259,7 +259,9 @@ class MongoStore(Store):
             is_available = True
         servers = self._client.topology_description.server_descriptions()
         replicas = tuple(
-            ReplicaRole(f"{host}:{port}", _ROLES.get(server.server_type_name, "unavailable"))
+            ReplicaRole(
+                format_address(host, port), _ROLES.get(server.server_type_name, "unavailable")
+            )
             for (host, port), server in sorted(servers.items())
         )
         return StoreStatus("mongodb", is_available, REPLICA_COUNT, QUORUM_SIZE, replicas)
@@ -343,7 +345,9 @@ class MongoStore(Store):
     def _get_primary_address(self) -> str:
         """Return the address of the primary that the driver knows of, or "" during an election."""
         servers = self._client.topology_description.server_descriptions()
-        return next((f"{host}:{port}" for (host, port), x in servers.items() if x.is_writable), "")
+        return next(
+            (format_address(host, port) for (host, port), x in servers.items() if x.is_writable), ""
+        )
 
     async def _require_format(self) -> None:
         if not self._is_format_checked:

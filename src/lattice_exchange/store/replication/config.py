@@ -8,7 +8,7 @@ import msgspec
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.store.mongodb_store.client import REPLICA_COUNT
-from lattice_exchange.store.settings import compute_object_port
+from lattice_exchange.store.settings import compute_object_port, format_address
 
 REPLICA_CONFIG_FORMAT_VERSION = 1
 
@@ -26,12 +26,12 @@ class ReplicaEndpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
     @property
     def database_address(self) -> str:
         """The `host:port` of `mongod`."""
-        return f"{self.host}:{self.database_port}"
+        return format_address(self.host, self.database_port)
 
     @property
     def object_address(self) -> str:
         """The `host:port` of the object server."""
-        return f"{self.host}:{self.get_object_port()}"
+        return format_address(self.host, self.get_object_port())
 
     def get_object_port(self) -> int:
         """Return `object_port`, or its default."""

@@ -48,6 +48,7 @@ _COMMAND_TIMEOUT_SECONDS = 3.0
 _CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _INTERRUPTION_TIMEOUT_SECONDS = 1.0
+_RESOLUTION_TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
 _NAMESPACE_EXISTS = 48
@@ -295,12 +296,16 @@ class MongodServer:
         await self.stop()
         self._directory.require_free_space()
         self._directory.create_database_directory()
+        hosts = {bind_host, *(endpoint.host for endpoint in self._config.endpoints)}
+        needs_ipv6 = any(await asyncio.gather(*map(has_only_ipv6_addresses, hosts)))
         launcher = [sys.executable, "-I", "-S", str(_EXEC_SCRIPT), str(os.getpid())]
         with self._directory.log_path.open("ab") as log_file:
             self._log_start_offset = log_file.tell()
             self._process = await asyncio.create_subprocess_exec(
                 *launcher,
                 *self._build_command(bind_host, port),
+                # With it, the server would also bind and dial a dual-stack name's IPv6 address.
+                *["--ipv6"] * needs_ipv6,
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -317,7 +322,7 @@ class MongodServer:
 
     async def _wait_for_listener(self, address: str) -> None:
         # The driver would retry only every 500 ms, and would not notice the process's exit.
-        host, _, port = address.rpartition(":")
+        host, port = parse_host(address)
         while True:
             self._require_running()
             with contextlib.suppress(OSError):
@@ -366,6 +371,15 @@ class MongodServer:
             *[f"--{name}={value}" for name, value in options.items()],
             *[f"--setParameter={name}={value}" for name, value in parameters.items()],
         ]
+
+
+async def has_only_ipv6_addresses(host: str) -> bool:
+    """Return whether `host` resolves in time, and to no IPv4 address."""
+    with contextlib.suppress(OSError, UnicodeError):
+        async with asyncio.timeout(_RESOLUTION_TIMEOUT_SECONDS):
+            entries = await asyncio.get_running_loop().getaddrinfo(host, None)
+        return all(family == socket.AF_INET6 for family, *_ in entries)
+    return False
 
 
 def _find_free_port() -> int:
