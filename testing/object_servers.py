@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.objects.directory import DirectoryBackend
-from lattice_exchange.objects.replicated import ReplicatedObjectStore
+from lattice_exchange.objects.replicated import connect_servers
 from lattice_exchange.objects.server import ServerConfig, serve_objects
 from lattice_exchange.objects.volume import LIVE_PREFIX
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
@@ -29,7 +29,7 @@ HOST = "127.0.0.1"
 class ObjectServers:
     """Controls the processes and disks of three servers. `settings` are fields of their config."""
 
-    def __init__(self, directory, **settings):
+    def __init__(self, directory, *, catches_up=False, **settings):
         # Imported here because its package loads the exchange, which a server does not need.
         from lattice_exchange.simulation.cluster.ports import reserve_port
 
@@ -37,11 +37,12 @@ class ObjectServers:
         self.client_tls = self.authority.issue_files(directory / "client", "exchange", "client")
         tls = self.authority.issue_files(directory / "server", "replica", "server", [HOST])
         self.directories = [directory / f"objects-{index}" for index in SERVER_INDEXES]
+        ports = [reserve_port() for _ in SERVER_INDEXES]
+        self.addresses = tuple(f"{HOST}:{port}" for port in ports)
         self.configs = [
-            ServerConfig(str(path), HOST, reserve_port(), tls, **settings)
-            for path in self.directories
+            ServerConfig(str(path), HOST, port, tls, self.addresses * catches_up, **settings)
+            for path, port in zip(self.directories, ports, strict=True)
         ]
-        self.addresses = [f"{HOST}:{config.port}" for config in self.configs]
         self.processes = {}
 
     @contextlib.contextmanager
@@ -54,7 +55,7 @@ class ObjectServers:
 
     def open_store(self, **options):
         """Return a context that yields a new client."""
-        return _closing(ReplicatedObjectStore(self.addresses, self.client_tls, **options))
+        return connect_servers(self.addresses, self.client_tls, **options)
 
     def start_servers(self, *indexes):
         def is_listening(index):
@@ -131,14 +132,6 @@ def damage_objects(directory):
             first_byte = file.read(1) or b"\0"
             file.seek(0)
             file.write(bytes([first_byte[0] ^ 0xFF]))
-
-
-@contextlib.asynccontextmanager
-async def _closing(store):
-    try:
-        yield store
-    finally:
-        await store.close()
 
 
 def _run_server(config):

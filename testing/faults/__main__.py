@@ -35,6 +35,7 @@ from testing.faults.quote_processes import QuoteProcesses, read_quote_samples
 from testing.faults.report import print_violations, summarize_history
 from testing.faults.schedule import (
     NODE_AND_SELLER_FAULTS,
+    OBJECT_FAULTS,
     REPLICA_FAULTS,
     SINGLE_SITE_FAULTS,
     Fault,
@@ -76,7 +77,7 @@ def run_locally(
         replica_count=3,
         worker_count=1,
     )
-    kinds = local_run.list_local_kinds(REPLICA_FAULTS | NODE_AND_SELLER_FAULTS)
+    kinds = local_run.list_local_kinds(REPLICA_FAULTS | OBJECT_FAULTS | NODE_AND_SELLER_FAULTS)
     faults = itertools.islice(iterate_faults(kinds, seed), len(kinds))
     workload = replace(local_run.LOCAL_WORKLOAD, seed=seed)
     with LocalCluster(market.root, run_directory / "state", options) as cluster:

@@ -18,6 +18,7 @@ from lattice_exchange.store.replication.transport import SupervisorClient
 from testing.faults.crashing_node import get_trigger_path
 from testing.faults.history import FaultRecord, read_clock
 from testing.faults.layout import Layout
+from testing.faults.object_faults import OBJECT_ACTIONS, apply_object_action, are_objects_repaired
 from testing.faults.roles import assign_roles
 from testing.faults.schedule import DISK_LOSS_ACTIONS, Fault, Step, Target
 from testing.faults.traffic_faults import TRAFFIC_ACTIONS, run_traffic_step
@@ -62,7 +63,8 @@ class Injector:
         statuses = (await SupervisorClient(config).collect_statuses()).values()
         leaders = [status.index for status in statuses if status.is_primary]
         voter_count = sum(status.phase is Phase.VOTING for status in statuses)
-        return leaders[0] if len(leaders) == 1 and voter_count == len(config.endpoints) else None
+        is_healthy = len(leaders) == 1 and voter_count == len(config.endpoints)
+        return leaders[0] if is_healthy and await are_objects_repaired(config) else None
 
     def save_disks(self) -> None:
         """Take the snapshots that `old_disk` restores, each of a frozen process."""
@@ -153,6 +155,8 @@ class Injector:
     def _apply_action(self, action: str, record: ProcessRecord):
         if action == "pause":
             return self._pause_process(record)
+        if action in OBJECT_ACTIONS:
+            return apply_object_action(action, record)
         if action == "full_disk":
             return _fill_disk(Path(record.data_directory).with_name("filler"))
         if action in CLOCK_SKEW_SECONDS:

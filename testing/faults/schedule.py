@@ -16,7 +16,7 @@ Target = Literal[
 Action = Literal[
     "kill", "pause", "old_disk", "empty_disk", "full_disk", "clock_ahead", "clock_behind", "crash",
     "partition", "drop_outgoing", "drop_incoming", "delay", "lose_packets", "drop_connections",
-    "silent_connections", "large_task",
+    "silent_connections", "large_task", "kill_objects", "pause_objects", "damage_objects",
 ]  # fmt: skip
 DISK_LOSS_ACTIONS = ("old_disk", "empty_disk")
 # These affect the whole machine, so they need one that runs nothing else.
@@ -91,6 +91,13 @@ REPLICA_FAULTS: dict[str, list[Step]] = {
         Step("kill", "all_nodes", 4, 5),
     ],
 }
+# Only the object server of a replica. `REPLICA_FAULTS` affect it together with the database.
+OBJECT_FAULTS: dict[str, list[Step]] = {
+    "kill_object_server": [Step("kill_objects", "replica", 0, 1)],
+    "kill_all_object_servers": [Step("kill_objects", "all_replicas", 0, 1)],
+    "pause_object_server": [Step("pause_objects", "replica", 0, 6)],
+    "damaged_objects": [Step("damage_objects", "replica", 0, 3)],
+}
 NODE_AND_SELLER_FAULTS: dict[str, list[Step]] = {
     "kill_node": [Step("kill", "node", 0, 2)],
     "pause_node": [Step("pause", "node", 0, 8)],
@@ -150,13 +157,14 @@ MULTI_HOST_FAULTS: dict[str, list[Step]] = {
 SITE_FAULTS: dict[str, list[Step]] = {
     f"lost_{site}": [Step("partition", site, 0, 15)] for site in ("site_0", "site_1", "site_2")
 }
-SINGLE_SITE_FAULTS = REPLICA_FAULTS | NODE_AND_SELLER_FAULTS | MULTI_HOST_FAULTS
+SINGLE_SITE_FAULTS = REPLICA_FAULTS | OBJECT_FAULTS | NODE_AND_SELLER_FAULTS | MULTI_HOST_FAULTS
 # Only a full run can cut off one seller, because the sellers of other runs share hosts.
 SELLER_PARTITIONS = {"isolated_seller": [Step("partition", "seller", 0, 12)]}
 FAULT_KINDS = SINGLE_SITE_FAULTS | SITE_FAULTS | SELLER_PARTITIONS
-# These leave no majority, or no exchange node.
+# These leave no majority, no object server, or no exchange node.
 OUTAGE_KINDS = (
     *("no_majority_paused", "no_majority_killed", "no_majority_long"),
+    "kill_all_object_servers",
     *("clock_step_then_dead_nodes", "leader_alone_then_empty_disk", "old_disk_outvotes_leader"),
 )
 

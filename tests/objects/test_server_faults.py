@@ -122,6 +122,29 @@ async def test_one_faulty_server_changes_no_answer_and_is_repaired(servers, obje
         await objects.get_object("a/never-written")
 
 
+async def test_servers_repair_each_other_so_that_every_disk_can_fail_in_turn(tmp_path):
+    async def is_repaired():
+        statuses = await objects.collect_statuses()
+        return all(x and x.is_caught_up and not x.damaged_count for x in statuses) and all(
+            count_intact_copies(servers, *item) >= 2 for item in live.items()
+        )
+
+    with ObjectServers(tmp_path, catches_up=True, scrub_pause_seconds=0.2).run() as servers:
+        async with servers.open_store() as objects:
+            deleted = await write_groups(objects, *"abcdefgh")
+            servers.save_disk(2)
+            await asyncio.gather(*map(objects.delete_objects, "abcdefgh"))
+            live = await write_groups(objects, *range(8))
+            faults = [servers.erase_disk, servers.erase_disk, servers.restore_disk]
+            for index, inject_fault in [*enumerate(faults), (0, servers.damage_disk)]:
+                inject_fault(index)
+                await wait_for_condition(is_repaired)
+
+            assert not any(map(servers.list_holders, deleted))
+            await assert_readable(objects, live)
+            await assert_deleted(objects, deleted)
+
+
 async def test_scrub_finds_damage_that_no_read_meets_and_repair_replaces_it(servers, objects):
     live = await write_groups(objects, *range(8))
     servers.damage_disk(1)
@@ -143,8 +166,7 @@ async def test_read_skips_a_damaged_copy_and_replaces_it(servers, objects):
     await assert_readable(objects, live)
 
     async def is_replaced():
-        intact_count = sum(count_intact_copies(servers, *item) == 2 for item in live.items())
-        return intact_count == objects.event_counts["damaged_copy"] > 0
+        return any(count_intact_copies(servers, *item) == 2 for item in live.items())
 
     await wait_for_condition(is_replaced)
 

@@ -1,6 +1,7 @@
 """`lattice replica`: set up, run and inspect the three store replicas."""
 
 import asyncio
+import ipaddress
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -11,7 +12,7 @@ import typer
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.tasks.task_store import repair_task_history
 from lattice_exchange.objects.messages import ServerStatus
-from lattice_exchange.objects.replicated import ReplicatedObjectStore
+from lattice_exchange.objects.replicated import collect_server_statuses
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import Snapshot, read_snapshot
@@ -96,8 +97,7 @@ def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None
             "phase": status.phase if (status := statuses.get(index)) else "unreachable",
             "is_primary": status is not None and status.is_primary,
             "is_suspected": any(item.is_suspected(endpoint.database_address) for item in verdicts),
-            "object_spare_bytes": (objects := object_statuses[index]) and objects.spare_bytes,
-            "damaged_object_count": objects and objects.damaged_count,
+            "objects": _describe_objects(object_statuses[index]),
             "last_error": status and status.last_error,
         }
         for index, endpoint in enumerate(config.endpoints)
@@ -136,13 +136,16 @@ def force_recovery(
 async def _collect_statuses(
     config: ReplicaConfig,
 ) -> tuple[dict[int, SupervisorStatus], list[ServerStatus | None]]:
-    objects = ReplicatedObjectStore([x.object_address for x in config.endpoints], config.tls)
-    try:
-        return await asyncio.gather(
-            SupervisorClient(config).collect_statuses(), objects.collect_statuses()
-        )
-    finally:
-        await objects.close()
+    addresses = [endpoint.object_address for endpoint in config.endpoints]
+    return await asyncio.gather(
+        SupervisorClient(config).collect_statuses(), collect_server_statuses(addresses, config.tls)
+    )
+
+
+def _describe_objects(status: ServerStatus | None) -> str:
+    if status is None:
+        return "unreachable"
+    return "damaged" if status.damaged_count else "ready" if status.is_caught_up else "catching_up"
 
 
 async def _complete_from_archive(config: ReplicaConfig, snapshot: Snapshot | None) -> str:
@@ -176,12 +179,17 @@ def _read_recorded_archive(location: str) -> Snapshot:
 
 
 def _parse_endpoint(address: str) -> ReplicaEndpoint:
-    host, *port_texts = address.split(":")
     try:
+        host, *port_texts = address.split(":")
+        if address.startswith("["):
+            literal, port_list = address[1:].split("]")
+            remainder, *port_texts = port_list.split(":")
+            host = str(ipaddress.IPv6Address(literal)) if not remainder else ""
         ports = [*map(int, port_texts)] or [DEFAULT_DATABASE_PORT]
         ports += [ports[0] + 1] * (len(ports) == 1)
         names = ("database_port", "supervisor_port", "object_port")[: len(ports)]
         fields = {"host": host, **dict(zip(names, ports, strict=True))}
         return msgspec.convert(fields, ReplicaEndpoint)
     except ValueError as error:
-        raise typer.BadParameter(f"{address!r} is not {_ENDPOINT_SYNTAX}") from error
+        message = f"{address!r} is not {_ENDPOINT_SYNTAX}; an IPv6 address needs brackets"
+        raise typer.BadParameter(message) from error

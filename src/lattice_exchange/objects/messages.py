@@ -36,11 +36,13 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """The state of one server.
 
     Attributes:
+        is_caught_up: Whether a repair has completed since the server started.
         spare_bytes: The available space beyond the reserve, which may be negative.
         damaged_count: Copies that failed a scrub and await a repair.
         scrubbed_bytes: What the scrub has verified since the server started.
     """
 
+    is_caught_up: bool
     spare_bytes: int
     damaged_count: int
     scrubbed_bytes: int

@@ -11,10 +11,12 @@ Invariants, for three servers:
 """
 
 import asyncio
-from collections import Counter
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from typing import Any, Generic, Self, TypeVar
+
+import structlog
 
 from lattice_exchange.objects.base import (
     ObjectDamagedError,
@@ -35,6 +37,8 @@ HEDGE_SECONDS = 0.5
 _MIN_BYTES_PER_SECOND = 2**25
 # How long a confirmed deletion waits for its last server, unless that is suspected.
 _DELETION_GRACE_SECONDS = 5.0
+
+_logger = structlog.get_logger()
 
 
 class HedgedCalls(Generic[T]):
@@ -80,11 +84,16 @@ class HedgedCalls(Generic[T]):
             self.start_calls(len(self.errors) - error_count)
         return len(self.results) >= count
 
-    async def wait_for_remainder(self, timeout_seconds: float) -> None:
-        """Wait for the calls that have started, and suspect the servers that take longer."""
-        deadline = asyncio.get_running_loop().time() + timeout_seconds
+    async def wait_for_remainder(self, timeout_seconds: float, suspected_seconds: float) -> None:
+        """Wait for the calls that have started, and suspect the servers that take longer.
+
+        `suspected_seconds` replaces `timeout_seconds` if all of those servers are suspected.
+        """
+        start_time = time.monotonic()
         while self._pending:
-            if not await self._collect_calls(deadline - asyncio.get_running_loop().time()):
+            is_suspected = all(link.is_suspected for link in self._pending.values())
+            deadline = start_time + (suspected_seconds if is_suspected else timeout_seconds)
+            if not await self._collect_calls(max(deadline - time.monotonic(), 0.0)):
                 self._suspect_pending_servers()
                 return
 
@@ -119,16 +128,10 @@ class HedgedCalls(Generic[T]):
 
 
 class Quorum:
-    """The operations on single names.
-
-    Attributes:
-        event_counts: How often a write needed a third server (`extra_write`), a read needed
-            another one (`extra_read`), and a copy was damaged (`damaged_copy`).
-    """
+    """The operations on single names."""
 
     def __init__(self, links: Sequence[ServerLink]) -> None:
         self.links = links
-        self.event_counts: Counter[str] = Counter()
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     def order_links(self, name: str, *, is_write: bool = False) -> list[ServerLink]:
@@ -154,7 +157,6 @@ class Quorum:
                 raise
         if not is_confirmed:
             raise writes.build_error(f"store {name}")
-        self.event_counts["extra_write"] += links[-1] in writes.results
 
     async def read_content(self, name: str) -> bytes:
         """Return the verified content of `name`, and rewrite the damaged copies that it meets."""
@@ -176,12 +178,11 @@ class Quorum:
                 raise reads.build_error(f"return {name}")
             if not await checks.wait_for_results(COPY_COUNT):
                 raise checks.build_error(f"confirm that {name} was not deleted")
-            await checks.wait_for_remainder(HEDGE_SECONDS)
+            await checks.wait_for_remainder(HEDGE_SECONDS, suspected_seconds=0.0)
         content = next(iter(reads.results.values()))
-        self.event_counts["extra_read"] += links[0] not in reads.results
         for link, error in reads.errors.items():
             if isinstance(error, ObjectDamagedError):
-                self.event_counts["damaged_copy"] += 1
+                _logger.warning("object_damaged", cause=error.message)
                 self._run_in_background(link.write_object(name, encode_content(name, content)))
         return content
 
@@ -191,10 +192,7 @@ class Quorum:
             deletions.start_calls(len(self.links))
             if not await deletions.wait_for_results(COPY_COUNT):
                 raise deletions.build_error(f"delete {path}")
-            is_suspected = any(x.is_suspected for x in self.links if x not in deletions.results)
-            await deletions.wait_for_remainder(
-                HEDGE_SECONDS if is_suspected else _DELETION_GRACE_SECONDS
-            )
+            await deletions.wait_for_remainder(_DELETION_GRACE_SECONDS, HEDGE_SECONDS)
         return len(deletions.results) == len(self.links)
 
     async def close(self) -> None:

@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
+from contextlib import asynccontextmanager
 
 import msgspec
 
@@ -59,11 +59,6 @@ class ReplicatedObjectStore(ObjectStore):
         self._bulk_write_slots = asyncio.Semaphore(_MAX_CONCURRENT_TRANSFERS)
         self._small_write_slots = asyncio.Semaphore(_MAX_CONCURRENT_TRANSFERS)
         self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_TRANSFERS)
-
-    @property
-    def event_counts(self) -> Counter[str]:
-        """See `Quorum`."""
-        return self._quorum.event_counts
 
     async def put_object(self, name: str, content: bytes) -> None:
         if len(content) < _MIN_BULK_BYTES:
@@ -125,6 +120,26 @@ class ReplicatedObjectStore(ObjectStore):
 
     async def close(self) -> None:
         await self._quorum.close()
+
+
+@asynccontextmanager
+async def connect_servers(
+    addresses: Sequence[str], tls: TlsFiles, **options: float
+) -> AsyncIterator[ReplicatedObjectStore]:
+    """Yield a `ReplicatedObjectStore`, and close it afterwards."""
+    objects = ReplicatedObjectStore(addresses, tls, **options)
+    try:
+        yield objects
+    finally:
+        await objects.close()
+
+
+async def collect_server_statuses(
+    addresses: Sequence[str], tls: TlsFiles
+) -> list[ServerStatus | None]:
+    """Return each server's status over a new connection, or None if it does not answer."""
+    async with connect_servers(addresses, tls) as objects:
+        return await objects.collect_statuses()
 
 
 def compute_spare_bytes(server_spare_bytes: Sequence[int]) -> int:

@@ -1,4 +1,4 @@
-"""The HTTPS server of one directory of objects. It knows nothing of the other servers."""
+"""The HTTPS server of one directory of objects."""
 
 import asyncio
 import fcntl
@@ -15,6 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from lattice_exchange.objects.base import MAX_OBJECT_BYTES
+from lattice_exchange.objects.catch_up import CatchUp
 from lattice_exchange.objects.directory import DirectoryBackend
 from lattice_exchange.objects.messages import (
     ROUTE_PREFIX,
@@ -23,6 +24,7 @@ from lattice_exchange.objects.messages import (
     ServerStatus,
 )
 from lattice_exchange.objects.names import CHECKSUM_BYTES, compute_digest
+from lattice_exchange.objects.replicated import connect_servers
 from lattice_exchange.objects.scrub import Scrubber
 from lattice_exchange.objects.volume import TOMBSTONE_SHARDS, Volume
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, get_http_status
@@ -40,6 +42,7 @@ class ServerConfig(msgspec.Struct, frozen=True):
 
     Attributes:
         directory: It is created if its parent exists.
+        addresses: All three servers, if this one is to catch up with the others.
         max_reserve_bytes: See `Volume`.
         scrub_pause_seconds: The time between two passes of the scrub.
     """
@@ -48,13 +51,15 @@ class ServerConfig(msgspec.Struct, frozen=True):
     bind_host: str
     port: int
     tls: TlsFiles
+    addresses: tuple[str, ...] = ()
     max_reserve_bytes: int = 2**30
     scrub_bytes_per_second: float = 2**23
     scrub_pause_seconds: float = 86_400.0
 
 
 class _Routes:
-    def __init__(self, volume: Volume, scrubber: Scrubber) -> None:
+    def __init__(self, volume: Volume, scrubber: Scrubber, catch_up: CatchUp) -> None:
+        self._catch_up = catch_up
         self._volume = volume
         self._scrubber = scrubber
 
@@ -118,6 +123,7 @@ class _Routes:
     async def _get_status(self, _: web.Request) -> web.Response:
         return await _respond(
             lambda: ServerStatus(
+                is_caught_up=self._catch_up.is_complete,
                 spare_bytes=self._volume.measure_spare_bytes() or 0,
                 damaged_count=len(self._scrubber.list_damaged_names()),
                 scrubbed_bytes=self._scrubber.scrubbed_bytes,
@@ -133,15 +139,21 @@ async def serve_objects(config: ServerConfig) -> None:
     backend.remove_staged_files(min_age_seconds=float("-inf"))
     volume = Volume(backend, config.max_reserve_bytes)
     volume.require_known_format()
-    scrubber = Scrubber(backend, volume)
+    scrubber, catch_up = Scrubber(backend, volume), CatchUp()
     application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_BODY_BYTES)
-    application.add_routes(_Routes(volume, scrubber).list_routes())
+    application.add_routes(_Routes(volume, scrubber, catch_up).list_routes())
     runner = web.AppRunner(application, access_log=None, read_bufsize=_READ_BUFFER_BYTES)
     await runner.setup()
     try:
         context = create_server_context(config.tls, ssl.CERT_REQUIRED)
         await web.TCPSite(runner, config.bind_host, config.port, ssl_context=context).start()
-        await scrubber.run(config.scrub_bytes_per_second, config.scrub_pause_seconds)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(
+                scrubber.run(config.scrub_bytes_per_second, config.scrub_pause_seconds)
+            )
+            if config.addresses:
+                async with connect_servers(config.addresses, config.tls) as objects:
+                    await catch_up.run(objects, lambda: bool(scrubber.list_damaged_names()))
     finally:
         await runner.cleanup()
         os.close(lock_descriptor)

@@ -34,6 +34,7 @@ from testing.faults.local_run import LOCAL_WORKLOAD, inject_faults, list_local_k
 from testing.faults.report import print_violations, summarize_history
 from testing.faults.schedule import (
     NODE_AND_SELLER_FAULTS,
+    OBJECT_FAULTS,
     REPLICA_FAULTS,
     SITE_FAULTS,
     iterate_faults,
@@ -49,7 +50,7 @@ WORKLOAD = replace(LOCAL_WORKLOAD, purchase_rate=1.5, read_rate=6.0, transfer_ra
 WORKLOAD = replace(WORKLOAD, reissue_interval_seconds=10.0, removal_interval_seconds=30.0)
 WORKLOAD = replace(WORKLOAD, pause_interval_seconds=30.0, admission_rate=0.1, job_rate=0.2)
 STORE_KINDS = [
-    *list_local_kinds(REPLICA_FAULTS),
+    *list_local_kinds(REPLICA_FAULTS | OBJECT_FAULTS),
     *("isolated_leader", "leader_cut_from_nodes", "leader_cut_from_follower", "no_majority_long"),
     *("node_cut_from_leader", "isolated_node_and_empty_disk"),
 ]

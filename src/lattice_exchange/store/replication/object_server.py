@@ -64,6 +64,7 @@ def _serve_objects(config: ReplicaConfig) -> None:
         bind_host=config.bind_host or config.endpoint.host,
         port=config.endpoint.get_object_port(),
         tls=config.tls,
+        addresses=tuple(endpoint.object_address for endpoint in config.endpoints),
         scrub_bytes_per_second=config.scrub_megabytes_per_second * 2**20,
     )
     try:
