@@ -56,7 +56,7 @@ RAW_DECODER_COUNTS = {
     "migrations.seller.format_3": 1,
     "seller.records.record_store": 3,
     "seller.records.segment_store": 1,
-    "seller.state.database": 4,
+    "seller.state.database": 5,
     # The object servers' routes: `tests/objects/test_server_faults.py`.
     "objects.link": 3,
     "objects.server": 1,

@@ -23,7 +23,7 @@ from lattice_exchange.client import (
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.types import Listing
-from lattice_exchange.migrations.seller import conversion, format_1_documents
+from lattice_exchange.migrations.seller import conversion, format_1_documents, format_4
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api_payments import Payment
@@ -59,6 +59,8 @@ REMOVED_FIELDS = {
 REMOVED_FIELDS |= {"crash_count", "clock_lag_seconds"}
 # They identified buyer stores.
 REMOVED_FIELDS |= {"record.store_name", "market_id"}
+# Every gateway decodes a revision.
+REMOVED_FIELDS |= {"is_supported"}
 
 
 def omit_removed_fields(stored, prefix=""):
@@ -156,6 +158,7 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
         rows = database.execute("SELECT kind, value FROM documents").fetchall()
         rows += database.execute("SELECT 'SentMessage', value FROM sent_messages").fetchall()
     record_types = vars(documents) | {
+        "Batch": format_4.Batch,
         "Checkpoint": Checkpoint,
         "Commitment": format_1_documents.Commitment,
         "StoreVersion": conversion.StoreVersion,

@@ -6,6 +6,8 @@ import pytest
 
 from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.segments import close_open_batch
+from tests.seller import harness
 from tests.seller.crash_images import restore_image
 from tests.seller.harness import NodeProcess, ScriptedGateway, create_state
 
@@ -36,6 +38,18 @@ def commitment_id(node, gateway):
 def state(tmp_path):
     with closing(create_state(tmp_path / "data")) as state:
         yield state
+
+
+@pytest.fixture
+def separate_batches(monkeypatch):
+    """Each file that the harness adds starts a batch, as the first one after a segment does."""
+    ingest_file = harness.ingest_file
+
+    def ingest_into_new_batch(state, *arguments):
+        close_open_batch(state)
+        return ingest_file(state, *arguments)
+
+    monkeypatch.setattr(harness, "ingest_file", ingest_into_new_batch)
 
 
 @pytest.fixture

@@ -44,7 +44,8 @@ from lattice_exchange.seller.records.record_store import RecordStore, load_schem
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.documents import Batch, Export, SketchScope
+from lattice_exchange.seller.state.segments import close_open_batch
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from testing.frames import MessageAssembler
 from testing.waiting import wait_until
@@ -142,6 +143,11 @@ def list_batch_ids(state):
     return [batch.batch_id for batch in state.get_all(Batch)]
 
 
+def list_export_ids(state):
+    """Return the IDs that `add` has printed for the stored exports, oldest first."""
+    return [export.export_id for export in state.get_all(Export)]
+
+
 def find_batch_ids(state, batch_numbers):
     """Return the IDs of the stored batches that `batch_numbers` count from 1."""
     return tuple(list_batch_ids(state)[number - 1] for number in batch_numbers)
@@ -151,7 +157,7 @@ def erase_selection(state, indices=None, *, is_dry_run=False, batch_numbers=(), 
     """Erase the records at `indices`, and what the `fields` of an `ErasureRequest` name."""
     defaults = {
         "sources": [] if indices is None else [write_selection(state, indices)],
-        "batch_ids": find_batch_ids(state, batch_numbers),
+        "batch_ids": [list_export_ids(state)[number - 1] for number in batch_numbers],
     }
     return erase_records(state, ErasureRequest(**defaults | fields), is_dry_run=is_dry_run)
 
@@ -172,6 +178,7 @@ def list_stored_indices(state, row_count=20):
 
 def release_counts(state, rho=0.06):
     """Pay for the class counts of all batches, as an enrollment does first."""
+    close_open_batch(state)
     batch_ids = tuple(list_batch_ids(state))
     SketchAccountant(state).charge_counts(SketchScope(rho, batch_ids, batch_ids))
 

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -23,7 +24,6 @@ from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.locks import lock_data_directory
 from tests.formats.conftest import paths  # noqa: F401 (a fixture)
 from tests.formats.fixture import select_releases
@@ -42,6 +42,17 @@ from tests.seller.harness import (
 )
 
 MIGRATED_RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+
+
+class Batch(msgspec.Struct):
+    """That of format 1."""
+
+    batch_id: int
+    source: str
+    start_index: int
+    stop_index: int
+    record_count: int
+    max_records_per_patient: int | None
 
 
 def open_migrated_state(directory, batches):

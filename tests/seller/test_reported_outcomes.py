@@ -89,6 +89,7 @@ def test_log_of_sent_messages_omits_the_join_token(node, state):
     assert "one-time-token" not in str(entry)
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_negative_noisy_sizes_do_not_inflate_the_unit_count(state):
     noisy_counts = [120, -60, 80, -100]
     for index in range(len(noisy_counts)):

@@ -15,13 +15,13 @@ from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON, Accountant
+from lattice_exchange.seller.state.documents import Export
 from testing.waiting import wait_until
 from tests.seller.harness import (
     add_new_records,
     build_open_request,
     build_round_request,
     erase_selection,
-    list_batch_ids,
     write_records,
 )
 
@@ -188,10 +188,8 @@ def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_
         report = add_new_records(state, 100, seed, {"is_never_released": seed == 3})
         assert report.inherits_spending == (seed != 3)
 
-    budget = accountant.get_budget()
-    spent_rhos = [
-        get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in list_batch_ids(state)
-    ]
+    budget, exports = accountant.get_budget(), state.get_all(Export)
+    spent_rhos = [get_rho(budget.get_spending(x.batch_id, "pilot").divergences, 4) for x in exports]
     assert spent_rhos == [0.5, 0.5, 0.0]
 
 

@@ -187,7 +187,7 @@ def add_file(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Store a file's new records as a batch. `commit` lists them."""
+    """Store a file's new records. `commit` lists them."""
     columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     is_dry_run |= context.info_name == "check"
     with _open_clinic(config) as clinic:
@@ -477,7 +477,9 @@ def erase_selected_records(
     files: Annotated[
         list[Path] | None, typer.Option("--records", help="A file of records.")
     ] = None,
-    batch_ids: Annotated[list[int] | None, typer.Option("--batch", help="A batch.")] = None,
+    batch_ids: Annotated[
+        list[int] | None, typer.Option("--batch", help="All records of one `add`.")
+    ] = None,
     withdraws_evidence: Annotated[
         bool,
         typer.Option(
@@ -663,7 +665,7 @@ def set_ceiling(
         clinic.set_ceiling(epsilon)
         _print_warnings(
             f"batch {budget.batch_id} has already spent epsilon {budget.spent_epsilon:.3g}"
-            for budget in clinic.list_budgets()
+            for budget in {x.budget_id: x for x in reversed(clinic.list_budgets())}.values()
             if budget.spent_epsilon > epsilon
         )
         _print_report(clinic.get_status(), as_json)
@@ -678,7 +680,7 @@ def show_status(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = Fal
 
 @app.command("budget")
 def show_budget(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
-    """Show each batch's spent epsilon, and the rho that it has left for each purpose."""
+    """Show each added file's spent epsilon, and the rho that it has left for each purpose."""
     with _open_clinic(config) as clinic:
         print_result(clinic.list_budgets(), as_json=as_json)
 

@@ -109,10 +109,14 @@ class ChangeTest:
         """Return the secret of one run."""
         return sample_discrete_laplace(self._scale)
 
-    def has_changed(self, change: int, threshold_noise: int) -> bool:
-        """Compare `change`, a result of `measure_change`, with the noisy threshold."""
+    def has_changed(self, change: int, threshold_noise: int, test_number: int = 1) -> bool:
+        """Compare `change`, a result of `measure_change`, with the noisy threshold.
+
+        The threshold rises with the run's `test_number`, so that the probability of a false pass
+        grows only with the logarithm of the number of tests.
+        """
         noisy_change = change + sample_discrete_laplace(self._scale) - threshold_noise
-        return noisy_change >= _THRESHOLD_SCALE_COUNT * self._scale
+        return noisy_change >= (_THRESHOLD_SCALE_COUNT + math.log(test_number)) * self._scale
 
 
 def measure_change(

@@ -18,6 +18,9 @@ ROW_COUNT_RHO = 1 / (2 * ROW_COUNT_VARIANCE)
 # The same for the histogram of its patients' record counts: a deviation of 25 patients.
 UNIT_SIZE_VARIANCE = 625
 UNIT_SIZE_RHO = 1 / (2 * UNIT_SIZE_VARIANCE)
+# The same for `size_test`: its Laplace scale for each record of a unit.
+SIZE_TEST_SCALE = 40
+SIZE_TEST_RHO = (2 / SIZE_TEST_SCALE) ** 2 / 2
 
 _RHO_BY_ROW_LIMIT = ((50_000, 0.25), (200_000, 0.125), (800_000, 0.06))
 _LARGE_SELLER_RHO = 0.03

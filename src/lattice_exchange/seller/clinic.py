@@ -23,6 +23,7 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     Batch,
     ConfirmedDecisions,
+    Export,
     MixtureRelease,
     Segment,
     Settings,
@@ -73,13 +74,16 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class BatchBudget(msgspec.Struct, frozen=True):
-    """One batch's spent epsilon, and the rho that it has left for each purpose.
+    """One export's spent epsilon, and the rho that it has left for each purpose.
 
     Attributes:
+        batch_id: Its `export_id`.
+        budget_id: The ID of its batch, whose exports share these amounts.
         spent_mixture_rho: What its mixtures have taken from the pilot budget.
     """
 
     batch_id: int
+    budget_id: int
     source: str
     record_count: int
     privacy_unit: str
@@ -148,25 +152,38 @@ class Clinic:
             )
 
     def list_budgets(self) -> list[BatchBudget]:
-        """Return the privacy budget of each batch."""
+        """Return the privacy budget of each export."""
         accountant, is_offered = Accountant(self.state), self.state.get_listing().is_offered
         listed_ids = segments.combine_segments(self.state.list_segments("verified")).unit_counts
         spent_budget, budget = accountant.get_budget(), accountant.get_unreserved_budget()
         mixtures = self.state.get_all(MixtureRelease)
-        return [
-            BatchBudget(
+        with self.state.open_transaction():
+            batches, exports = self.state.get_all(Batch), self.state.get_all(Export)
+        budgets = {
+            batch.batch_id: BatchBudget(
                 batch_id=batch.batch_id,
-                source=batch.source,
-                record_count=batch.record_count,
+                budget_id=batch.batch_id,
+                source="",
+                record_count=0,
                 privacy_unit="patient" if batch.max_records_per_patient else "record",
-                is_listed=is_offered and batch.batch_id in listed_ids and not batch.is_erased,
+                is_listed=is_offered and batch.batch_id in listed_ids,
                 spent_epsilon=spent_budget.compute_spent_epsilon(batch.batch_id),
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),
                 training_rho=budget.compute_remaining_rho(batch.batch_id, "training"),
                 spent_mixture_rho=sum((x.get_batch_rho(batch.batch_id) for x in mixtures), 0.0),
             )
-            for batch in self.state.get_all(Batch)
+            for batch in batches
+        }
+        return [
+            msgspec.structs.replace(
+                budgets[export.batch_id],
+                batch_id=export.export_id,
+                source=export.source,
+                record_count=export.record_count,
+                is_listed=budgets[export.batch_id].is_listed and not export.is_erased,
+            )
+            for export in exports
         ]
 
     def acknowledge_restore(self) -> bool:

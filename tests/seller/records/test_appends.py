@@ -9,6 +9,7 @@ import pytest
 from lattice_exchange.audit.enrollment_proof.verdict import compute_verdict_curve
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.budget import SHARES
+from lattice_exchange.privacy.sketch_budget import SIZE_TEST_RHO
 from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
 from lattice_exchange.seller.records.projection import ExactProjection
@@ -54,7 +55,10 @@ def test_weekly_batches_are_buffered_and_the_listed_table_pays_nothing(clinic, g
         if plan.action == "append":
             break
         status = clinic.wait_for_listing(300)
-        assert (plan.action, plan.cost_rho) == ("buffer", pytest.approx(1e-4))
+        assert (plan.action, plan.cost_rho) == (
+            "buffer",
+            pytest.approx(SIZE_TEST_RHO * (week == 1)),
+        )
         assert (status.listed_count, status.buffered_count) == (30_000, 500 * week)
     gateway.enroll_node(2)
 
@@ -64,7 +68,7 @@ def test_weekly_batches_are_buffered_and_the_listed_table_pays_nothing(clinic, g
     assert clinic.get_status().classes == plan.classes
     assert (plan.listed_count, plan.sketch_rho) == (30_000 + 500 * week, gateway.sketch.header.rho)
     budgets = clinic.list_budgets()
-    assert budgets[0] == first_budget
+    assert (budgets[0], len(list_batch_ids(clinic.state))) == (first_budget, 2)
     assert budgets[-1].spent_epsilon == pytest.approx(plan.spent_epsilon)
 
 
@@ -118,6 +122,7 @@ def test_repeated_counts_stop_before_the_sketch_share_is_exceeded(state):
     )
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_returning_patient_trains_with_the_weight_that_its_first_batch_pays_for(state):
     add_selection(state, [0], labels=[0], patients=["A"])
     add_selection(state, [1, 2], labels=[0, 1], patients=["A", "B"])
@@ -196,6 +201,7 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
     assert all(entry.spent_epsilon <= 10 for entry in clinic.list_budgets())
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_batch_that_is_left_out_pays_for_the_size_that_decided_it(clinic, gateway):
     add_selection(clinic.state, np.arange(2_000))
     add_selection(clinic.state, np.arange(2_000, 3_000))

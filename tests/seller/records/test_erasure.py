@@ -446,6 +446,7 @@ def test_erased_batch_costs_no_other_batch_its_evidence(node, gateway):
         assert count_padded_rows(clinic.state, session) == padded_count
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_withdrawn_batch_reports_the_other_records_that_it_delists(node, gateway):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)

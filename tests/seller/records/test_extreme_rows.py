@@ -9,10 +9,10 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import (
     FeatureSummary,
     describe_extreme_rows,
-    find_extreme_batches,
-    record_batch_scale,
+    find_extreme_exports,
+    record_export_scale,
 )
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Batch, Export
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.sites import draw_seller_site
 from tests.seller.harness import (
@@ -22,7 +22,7 @@ from tests.seller.harness import (
     SCHEMA,
     add_selection,
     erase_selection,
-    list_batch_ids,
+    list_export_ids,
     write_selection,
 )
 
@@ -59,7 +59,7 @@ def test_file_with_extreme_rows_is_refused(state, indices, factor, expected_text
         add_selection(state, ALL_ROWS, features=scale_rows(indices, factor))
 
     assert caught.value.code is ErrorCode.INVALID_FILE
-    assert state.get_all(Batch) == []
+    assert state.get_all(Export) == []
 
 
 def test_stored_extreme_rows_are_reported_until_they_are_erased(state):
@@ -186,10 +186,10 @@ def test_refusal_names_every_batch_on_a_larger_scale(state):
     for indices in np.split(ALL_ROWS[:600], 2):
         add_selection(state, indices, features=255 * FEATURES[indices])
 
-    with pytest.raises(LatticeError, match=f"batch {list_batch_ids(state)[0]} "):
+    with pytest.raises(LatticeError, match=f"batch {list_export_ids(state)[0]} "):
         add_selection(state, ALL_ROWS[600:])
     erase_selection(state, batch_numbers=[1])
-    with pytest.raises(LatticeError, match=f"batch {list_batch_ids(state)[0]} "):
+    with pytest.raises(LatticeError, match=f"batch {list_export_ids(state)[0]} "):
         add_selection(state, ALL_ROWS[600:])
 
 
@@ -221,20 +221,20 @@ def test_short_files_share_one_allowance_of_extreme_rows(state):
     with pytest.raises(LatticeError, match="1 rows are over 6 times"):
         add_short_files()
 
-    assert 0 < len(state.get_all(Batch)) < 5
+    assert 0 < len(state.get_all(Export)) < 5
     assert add_selection(state, ALL_ROWS[400:440]).record_count == 40
 
 
 def is_first_file_extreme(first, later, labels):
     """The reference set is like the `later` file."""
-    transform, batches = build_schema(later, labels).transform, []
+    transform, exports = build_schema(later, labels).transform, []
     for features in (first, later):
         summary = FeatureSummary()
         summary.add_block(features, labels)
         sizes = summary.measure_distances([(features, labels)], transform, np.empty(0))
-        batches.append(Batch(1, "file", 0, len(features), len(features), None))
-        record_batch_scale(batches[-1], sizes, np.ones(len(features), bool))
-    return bool(find_extreme_batches(batches[:1], batches[1].magnitude, transform, 2 * len(first)))
+        exports.append(Export(1, 1, 1, "file", 0, len(features), len(features)))
+        record_export_scale(exports[-1], sizes, np.ones(len(features), bool))
+    return bool(find_extreme_exports(exports[:1], exports[1].magnitude, transform, 2 * len(first)))
 
 
 def test_standardized_first_batch_is_extreme_beside_small_features():

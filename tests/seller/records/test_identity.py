@@ -229,6 +229,7 @@ def test_erasure_before_the_add_keeps_the_records_out(state):
     assert (erasure.unmatched_count, list_stored_indices(state)) == (3, [4])
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_returning_patient_stays_on_their_first_budget_after_an_erasure(state):
     add_selection(state, [0, 1], patients=["A", "B"])
     erase_selection(state, [0])

@@ -53,6 +53,7 @@ def replace_selection(state, indices, features, **options):
 
 
 @pytest.mark.parametrize("erased_id", ["A", "typo", "new"])
+@pytest.mark.usefixtures("separate_batches")
 def test_linked_patients_have_one_budget_and_any_id_erases_them(state, erased_id):
     add_selection(state, [0, 1], patients=["A", "B"])
     release_counts(state)
@@ -66,6 +67,7 @@ def test_linked_patients_have_one_budget_and_any_id_erases_them(state, erased_id
     assert list_stored_indices(state) == [1, 3]
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_patient_who_was_released_under_two_ids_is_withheld(state):
     add_selection(state, [0, 1], patients=["A", "B"])
     add_selection(state, [2, 3], patients=["typo", "C"])
@@ -78,6 +80,7 @@ def test_patient_who_was_released_under_two_ids_is_withheld(state):
     assert "each of 1 patients" in report.warnings[0]
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_record_never_moves_to_a_budget_that_has_spent_less(state):
     add_selection(state, [0])
     batch_id = add_selection(state, [1]).batch_id
@@ -133,6 +136,7 @@ def test_correction_undoes_a_wrong_link(state, distinct_ids):
 
 
 @pytest.mark.parametrize("distinct_ids", [["A"], ["B"], ["A", "B"]])
+@pytest.mark.usefixtures("separate_batches")
 def test_undoing_a_wrong_link_returns_released_patients_to_their_budgets(state, distinct_ids):
     add_selection(state, [0, 1], patients=["A", "C"])
     add_selection(state, [2, 3], patients=["A", "B"])
@@ -172,6 +176,7 @@ def test_link_accepts_another_spelling_that_is_linked_or_declared_distinct(state
 
 
 @pytest.mark.parametrize("fields", [{"record_ids": ["0"]}, {"batch_numbers": [1]}])
+@pytest.mark.usefixtures("separate_batches")
 def test_erased_record_under_a_new_patient_id_gives_no_second_budget(state, fields):
     add_selection(state, [0], patients=["A"])
     release_counts(state)

@@ -26,7 +26,8 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.records.similarity import SimilarityOptions
 from lattice_exchange.seller.state.accountant import EMPTY_CHECKPOINT, Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.documents import Batch, Export, SketchScope
+from lattice_exchange.seller.state.segments import get_committed_stop_index, list_source_batch_ids
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
@@ -37,6 +38,7 @@ from tests.seller.harness import (
     declare_distinct,
     erase_selection,
     list_batch_ids,
+    list_export_ids,
     write_selection,
     write_sheet,
 )
@@ -137,7 +139,7 @@ class History:
             lambda: self.model.add_file(file, len(self.batch_ids), distinct_ids),
             lambda: ingest_file(self.state, source, options),
         ):
-            self.batch_ids.append(list_batch_ids(self.state)[-1])
+            self.batch_ids.append(list_export_ids(self.state)[-1])
 
     def add_contradiction(self):
         self.add_export(self.draw_export() | self.draw_change(*Record._fields))
@@ -189,25 +191,30 @@ class History:
         self.erase_names(file, **self.random.choice(requests))
 
     def remove_batch(self):
-        batch_id = self.random.choice(list_batch_ids(self.state))
-        number = self.batch_ids.index(batch_id)
+        batch_id = self.random.choice(list_export_ids(self.state))
+        number, export = self.batch_ids.index(batch_id), self.state.get_document(Export, batch_id)
         if self.random.random() < 0.3:
             self.erase_names(self.model.batches[number], batch_ids=[batch_id])
-            if batch_id not in list_batch_ids(self.state):  # It had released nothing.
+            if batch_id not in list_export_ids(self.state):  # It had released nothing.
                 self.model.discard_batch(number)
-        elif batch_id in Accountant(self.state).list_released_batch_ids():
+        elif Accountant(self.state).select_released_exports([export]):
             with pytest.raises(LatticeError, match="was committed"):
                 discard_batch(self.state, batch_id)
         else:
-            assert not self.state.get_batch(batch_id).is_committed
+            assert not self.state.get_batch(export.batch_id).is_committed
             self.model.discard_batch(number)
             self.run_command(lambda: discard_batch(self.state, batch_id))
 
     def commit_batches(self):
         request_commit(RecordStore(self.state, SCHEMA))
 
+    def buffer_exports(self):
+        """Commit as if the open batch had failed its size test."""
+        if (batch := self.state.find_last(Batch)).is_open:
+            SketchAccountant(self.state).commit_batches([], batch.batch_id)
+
     def release_pilot(self):
-        """Connect, and train on every record of a committed batch."""
+        """Connect, and train on every committed record whose budget batch is closed."""
         accountant = Accountant(self.state)
         accountant.merge_remote_checkpoint(self.checkpoint)
         batches = [x for x in self.state.get_all(Batch) if x.is_committed and not x.is_withdrawn]
@@ -218,7 +225,9 @@ class History:
             dict.fromkeys(batch_ids, compute_gaussian_curve(PILOT_RHO)), "pilot"
         )
         self.checkpoint = accountant.report_checkpoint()
-        labels = RecordStore(self.state, SCHEMA).select_labels(batch_ids)
+        labels = RecordStore(self.state, SCHEMA).select_labels(
+            list_source_batch_ids(self.state), batch_ids, get_committed_stop_index(self.state)
+        )
         for key, row in zip(self.model.stored, self.find_stored_rows(), strict=True):
             self.released_rhos[key] += PILOT_RHO * (labels[row] >= 0)
 
@@ -229,8 +238,8 @@ class History:
         self.backups.append((image, copy.deepcopy(self.model)))
         self.state = SellerState(root)
 
-    def restore_backup(self):
-        image, model = self.random.choice(self.backups)
+    def restore_backup(self, backups=None):
+        image, model = self.random.choice(backups or self.backups)
         self.load_image(image)
         self.model = copy.deepcopy(model)
 
@@ -285,6 +294,29 @@ def test_node_agrees_with_the_model(tmp_path, seed):
             step = step if history.model.stored else History.add_export
             step(history)
             history.check_invariants(is_connected=step is History.release_pilot)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_restores_of_a_growing_batch_regain_no_budget(tmp_path, seed):
+    """The histories are short, since every batch inherits once a restore has lost any."""
+    with closing(History(tmp_path, seed)) as history:
+        nightly = [history.add_export, history.buffer_exports, history.remove_batch]
+        nightly += [history.link_patients, history.correct_record, history.erase_patient]
+        listing = [history.commit_batches, history.release_pilot]
+
+        def run_steps(*last_steps):
+            for step in [*history.random.choices(nightly, [6, 5, 2, 1, 1, 1], k=3), *last_steps]:
+                if not history.model.stored:
+                    history.add_export()
+                step()
+
+        run_steps(history.create_backup)
+        for _ in range(3):
+            run_steps(history.add_export, *listing, history.create_backup)
+            history.check_invariants(is_connected=True)
+            history.restore_backup(history.backups[-2:-1])
+            if history.random.random() < 0.7:
+                Accountant(history.state).merge_remote_checkpoint(history.checkpoint)
 
 
 class TrainingOnlyHistory(History):

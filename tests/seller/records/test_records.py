@@ -41,7 +41,7 @@ def test_repeated_and_known_records_get_no_new_budget(state):
     assert (second.record_count, second.duplicate_count, second.known_count) == (100, 0, 40)
     assert (checked.record_count, checked.batch_id) == (100, None)
     store = RecordStore(state, SCHEMA)
-    labels = store.select_labels([first.batch_id, second.batch_id])
+    labels = store.select_labels([first.batch_id])
     np.testing.assert_array_equal(store.map_rows()[labels >= 0], ROWS[:200])
     np.testing.assert_array_equal(labels[labels >= 0], LABELS[:200])
 
@@ -112,6 +112,7 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
+@pytest.mark.usefixtures("separate_batches")
 def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, is_withdrawn):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)

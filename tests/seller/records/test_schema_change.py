@@ -90,6 +90,7 @@ def test_records_get_the_new_rows_and_class_indices_and_the_old_rows_are_destroy
     assert not any(row.tobytes() in stored_bytes for row in ROWS[:100])
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_patients_keep_their_budgets_and_erasures(state):
     patients = np.array(["A", "B", "C", "A", "B", "C", "D"])
     add_selection(state, [0, 1, 2], patients=patients[:3])

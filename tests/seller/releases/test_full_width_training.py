@@ -11,6 +11,7 @@ from lattice_exchange.protocol.gateway.training_messages import MAX_MAGNITUDE, M
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.releases.trainer import Trainer
 from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.seller.state.segments import close_open_batch
 from lattice_exchange.valuation.pilots.planning import build_architecture
 from tests.seller import harness
 
@@ -26,6 +27,7 @@ def store(tmp_path_factory):
     with closing(harness.create_state(directory / "data", SCHEMA)) as state:
         for seed, row_count in enumerate([200] + [1] * 8, start=1):
             harness.add_new_records(state, row_count, seed)
+            close_open_batch(state)
         yield RecordStore(state, SCHEMA)
 
 

@@ -202,6 +202,7 @@ def test_preparation_of_a_release_reads_as_many_rows_with_one_more_patient(state
 
 
 @pytest.mark.parametrize("rows_per_unit", [1, 8, 512])
+@pytest.mark.usefixtures("separate_batches")
 def test_patient_weighs_what_the_first_batch_has_paid(state, monkeypatch, rows_per_unit):
     """Patient 0 has all records of class 1, in three batches. The third batch does not pay."""
     monkeypatch.setattr(table_sampler, "_estimate_rows_per_unit", lambda *_: rows_per_unit)

@@ -55,6 +55,7 @@ def add_batches(state):
 
 
 @pytest.mark.parametrize("scale_factor", [1, 1e-8, 1e-37, 1e30])
+@pytest.mark.usefixtures("separate_batches")
 def test_mixture_costs_a_patient_at_most_the_charged_rho(tmp_path, monkeypatch, scale_factor):
     """The exchange chooses the schema. Unclamped, a factor of 1e-37 overflows only patient 0."""
     scales = PROJECTED_SCHEMA.transform.column_scales.copy()
@@ -92,6 +93,7 @@ def test_mixture_costs_a_patient_at_most_the_charged_rho(tmp_path, monkeypatch, 
     assert 0.4 < sum(costs) / (COST_SHARES[0] * RHO) <= 1
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_later_batches_and_unsketched_classes_share_one_clip_norm(state, monkeypatch):
     add_batches(state)
     request = build_open_request("table", sampling_rate=1.0, label_step_count=1)

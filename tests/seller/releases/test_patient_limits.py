@@ -130,6 +130,7 @@ def test_selection_stays_final_after_its_segment_ends(state, change):
     np.testing.assert_array_equal(np.flatnonzero(commit_selection(state)), selected)
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_offline_commit_after_a_restore_cannot_reuse_the_slots_of_a_lost_sketch(state):
     indices = np.arange(40)
     labels, patients = indices // 20, indices % 10

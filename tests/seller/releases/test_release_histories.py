@@ -17,7 +17,7 @@ from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.records.record_index import NO_BUDGET
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.state.accountant import Accountant
-from lattice_exchange.seller.state.documents import Batch, TrainingSession
+from lattice_exchange.seller.state.documents import Export, TrainingSession
 from lattice_exchange.seller.state.segments import is_enrolling
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -28,7 +28,7 @@ from tests.seller.harness import (
     build_round_request,
     correct_by_sheet,
     erase_selection,
-    list_batch_ids,
+    list_export_ids,
     sample_records,
     write_selection,
 )
@@ -150,13 +150,13 @@ class History:
 
     def erase_batch(self, *, withdraws_evidence=False):
         # The first batch stays, so that later steps have a listing.
-        if batches := [x for x in self.state.get_all(Batch)[1:] if not x.is_withdrawn]:
+        if batches := [x for x in self.state.get_all(Export)[1:] if not x.is_withdrawn]:
             batch, self.last_move = self.random.choice(batches), None
-            fields = {"batch_ids": [batch.batch_id], "withdraws_evidence": withdraws_evidence}
+            fields = {"batch_ids": [batch.export_id], "withdraws_evidence": withdraws_evidence}
             erase_selection(self.state, **fields)
             self.is_stored[batch.row_range] = False
-            self.withdrawn_ids |= {batch.batch_id} if withdraws_evidence else set()
-            assert batch.batch_id in list_batch_ids(self.state)  # Otherwise its rows are removed.
+            self.withdrawn_ids |= {batch.export_id} if withdraws_evidence else set()
+            assert batch.export_id in list_export_ids(self.state)  # Otherwise its rows are removed.
 
     def withdraw_batch(self):
         self.erase_batch(withdraws_evidence=True)
@@ -195,9 +195,9 @@ class History:
     def record_release(self, session, segment_ids):
         store, request = RecordStore(self.state, load_schema(self.state)), session.request
         source_ids = (*session.batch_ids, *session.later_batch_ids)
-        is_read = store.select_labels(source_ids, session.batch_ids) >= 0
+        is_read = store.select_labels(source_ids, session.batch_ids, session.stop_index) >= 0
         assert not (is_read & ~self.is_stored).any()
-        batch_ids = {x.batch_id for x in self.state.get_all(Batch) if is_read[x.row_range].any()}
+        batch_ids = {x.export_id for x in self.state.get_all(Export) if is_read[x.row_range].any()}
         for earlier in filter(self.is_on_sale, self.releases):
             if request.purpose == earlier.purpose == "pilot":  # It starts from that model.
                 batch_ids |= earlier.batch_ids

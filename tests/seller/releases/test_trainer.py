@@ -40,6 +40,7 @@ def run_step(state, batch_numbers, parameters, learning_rate, seed, **settings):
 
 @pytest.mark.parametrize("hidden_units", [0, 32])
 @pytest.mark.parametrize("scale", [0.0, 1e-30, 1.0, 1e3, MAX_MAGNITUDE])
+@pytest.mark.usefixtures("separate_batches")
 def test_one_more_record_moves_the_sum_by_at_most_the_clip_norm(state, hidden_units, scale):
     add_new_records(state, 200, seed=1)
     parameter_count = Architecture(WIDTH, hidden_units, CLASS_COUNT).parameter_count
@@ -80,6 +81,7 @@ def sample_weights(trainer):
     return np.concatenate([rows.weights for rows in trainer.sample_batch()])
 
 
+@pytest.mark.usefixtures("separate_batches")
 def test_rows_in_a_step_depend_on_the_noisy_count_only(state):
     for row_count, seed in ((200, 1), (201, 2)):
         add_new_records(state, row_count, seed)

@@ -7,10 +7,12 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.migrations.seller import (
+    batch_merging,
     format_1_documents,
     format_1_index,
     format_2,
     format_3,
+    format_4,
 )
 from lattice_exchange.migrations.seller.format_3 import InferredIndex
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -38,16 +40,24 @@ class UndoneBatch(msgspec.Struct):
 def convert_state(state: SellerState, version: int, metadata_file: Path) -> None:
     """Convert a directory of format `version`. The caller holds the writer lock."""
     with state.open_transaction():
-        if version == 1:
-            format_1_documents.convert_documents(state)
-        if state.get_settings().schema_hash is not None:
-            _convert_store(RecordStore(state, load_schema(state)), version, metadata_file)
-        for segment in state.get_all(documents.Segment):
-            if segment.paid_segment_id is not None:
-                Accountant(state).record_paid_answer(segment.paid_segment_id)
+        format_4.create_exports(state)
+        if version < 4:
+            _convert_to_format_4(state, version, metadata_file)
+        format_4.convert_documents(state)
+        batch_merging.merge_batches(state)
         state.mark_format_current()
     for directory in state.directory.glob("records/undone-*"):
         shutil.rmtree(directory)
+
+
+def _convert_to_format_4(state: SellerState, version: int, metadata_file: Path) -> None:
+    if version == 1:
+        format_1_documents.convert_documents(state)
+    if state.get_settings().schema_hash is not None:
+        _convert_store(RecordStore(state, load_schema(state)), version, metadata_file)
+    for segment in state.get_all(documents.Segment):
+        if segment.paid_segment_id is not None:
+            Accountant(state).record_paid_answer(segment.paid_segment_id)
 
 
 def _convert_store(store: RecordStore, version: int, metadata_file: Path) -> None:

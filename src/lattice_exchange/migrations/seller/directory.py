@@ -11,7 +11,8 @@ from lattice_exchange.seller.config import SellerConfig, load_config, write_conf
 from lattice_exchange.seller.state.database import FORMAT_VERSION, SellerState
 from lattice_exchange.seller.state.locks import get_writer_lock, is_node_running
 
-_EARLIER_VERSIONS = (1, 2, 3)
+_EARLIER_VERSIONS = (1, 2, 3, 4)
+_VERSIONS_WITH_PLAIN_FILES = (1, 2, 3)
 
 
 def load_migrated_config(config_file: Path) -> SellerConfig:
@@ -24,7 +25,7 @@ def load_migrated_config(config_file: Path) -> SellerConfig:
     is_local = config.initial_data_file and (config_file.parent / "../../cluster.json").exists()
     if (
         is_local
-        and _read_format_version(directory) in _EARLIER_VERSIONS
+        and _read_format_version(directory) in _VERSIONS_WITH_PLAIN_FILES
         and not is_node_running(directory)
     ):
         write_config(config_file, config := replace(config, uses_feature_hashes=True))

@@ -25,7 +25,7 @@ from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, Segment
+from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, Export, Segment
 from lattice_exchange.seller.state.locks import EnrollmentSlot
 from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
@@ -132,9 +132,9 @@ class Enroller:
                     "ingest_records", initial_file, config.uses_feature_hashes
                 )
             async with lock_records(state, self._worker):
-                batches = state.get_all(Batch)
-                if config.initial_data_file and len(batches) == 1 and not batches[0].is_committed:
-                    if batches[0].source != Path(config.initial_data_file).name:
+                batches, exports = state.get_all(Batch), state.get_all(Export)
+                if config.initial_data_file and len(exports) == 1 and not batches[0].is_committed:
+                    if exports[0].source != Path(config.initial_data_file).name:
                         problem = "no batch is committed; run `lattice seller commit`"
                         self._cancel_request([], problem)
                         return None

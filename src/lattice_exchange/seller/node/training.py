@@ -34,6 +34,7 @@ from lattice_exchange.seller.state.segments import (
     combine_segments,
     find_quotable_id,
     find_table_batches,
+    get_committed_stop_index,
     list_source_batch_ids,
 )
 from lattice_exchange.seller.state.sessions import close_session
@@ -197,8 +198,10 @@ class TrainingService:
             request.pilot_id,
         )
         later_ids = [key for key in list_source_batch_ids(self._state) if key not in batch_ids]
+        stop_index = get_committed_stop_index(self._state)
         if _is_audit(request) and (solo := revisions.find_audited_session(self._state, request)):
             later_ids = [key for key in later_ids if key in solo.later_batch_ids]
+            stop_index = min(stop_index, solo.stop_index or stop_index)
         return TrainingSession(
             request,
             batch_ids=batch_ids,
@@ -210,6 +213,7 @@ class TrainingService:
             later_batch_ids=tuple(later_ids),
             continued_batch_ids=revisions.list_continued_batch_ids(self._state, request),
             erasure_count=self._state.get_settings().erasure_count,
+            stop_index=stop_index,
         )
 
 

@@ -100,7 +100,7 @@ def request_commit(store: RecordStore) -> None:
     state = store.state
     with state.open_transaction():
         plan = plan_enrollment(store, includes_uncommitted=True)
-        SketchAccountant(state).commit_batches(plan.measured_ids)
+        SketchAccountant(state).commit_batches(plan.measured_ids, plan.buffered_id)
         request_listing(state, starts_enrollment=plan.is_due)
 
 
@@ -158,7 +158,8 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     if left_out_count := sum(entry.left_out_count for entry in classes):
         warnings.append(f"{left_out_count} records have no budget for another sketch")
     accountant = SketchAccountant(store.state)
-    before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
+    before = accountant.budget
+    after = accountant.predict_budget(plan.measured_ids, plan.buffered_id, scope)
     unit_counts = _predict_training_batches(store, plan)
     after = _add_count_costs(store, plan, after, unit_counts)
     piloted = _add_pilot_costs(store, after, unit_counts)
@@ -186,10 +187,14 @@ def _predict_training_batches(store: RecordStore, plan: EnrollmentPlan) -> dict[
     """Return `list_training_batches` after `plan`, or nothing if it gives training no record."""
     state = store.state
     unit_counts = list_training_batches(state, state.list_segments(*LIVE_STATES))
-    new_ids = (key for key in plan.measured_ids if not state.get_batch(key).is_committed)
     if plan.is_due:
         return unit_counts | plan.unit_counts
-    return {} if (store.select_labels(new_ids, unit_counts) == NO_LABEL).all() else unit_counts
+    new_ids = [key for key in plan.measured_ids if not state.get_batch(key).is_committed]
+    labels = store.select_labels(new_ids, unit_counts)
+    if plan.buffered_id is not None:
+        rows = slice(state.get_batch(plan.buffered_id).committed_stop_index, None)
+        labels = np.append(labels, store.select_labels([plan.buffered_id], unit_counts)[rows])
+    return {} if (labels == NO_LABEL).all() else unit_counts
 
 
 def _add_count_costs(

@@ -60,7 +60,7 @@ class Engine:
         self._trainer_generation = 0
 
     def ingest_records(self, path: Path, uses_feature_hashes: bool) -> None:
-        """Store the file at `path` as a batch."""
+        """Store the file at `path` as an export."""
         ingest_file(
             self.state, SourceFile(path), IngestionOptions(uses_feature_hashes=uses_feature_hashes)
         )
@@ -73,7 +73,7 @@ class Engine:
         """Commit every batch, as the clinic's `commit` would."""
         with self.state.open_transaction():
             plan = plan_enrollment(self.store, includes_uncommitted=True)
-            SketchAccountant(self.state).commit_batches(plan.measured_ids)
+            SketchAccountant(self.state).commit_batches(plan.measured_ids, plan.buffered_id)
 
     def measure_outdated_sizes(self) -> None:
         """Replace the unpublished sizes that predate an erasure or a correction."""

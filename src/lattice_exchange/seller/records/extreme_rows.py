@@ -17,7 +17,7 @@ import numpy as np
 from lattice_exchange.datasets.table import build_file_error
 from lattice_exchange.datasets.transform import WITHIN_CLASS_RMS_NORM, PublicTransform
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Export
 
 # In the units of `FeatureSummary.measure_distances`.
 MAX_ORDINARY_DISTANCE = 6
@@ -99,28 +99,26 @@ class FeatureSummary:
         return RowSizes(relative_distances, magnitudes)
 
 
-def record_batch_scale(batch: Batch, sizes: RowSizes, is_member: BoolArray) -> None:
-    """Set `magnitude` and `mean_excess` of `batch`, whose rows are those of `is_member`."""
-    magnitudes, has_enough_rows = (
-        sizes.magnitudes[is_member],
-        is_member.sum() >= _MIN_CLASS_ROW_COUNT,
-    )
-    batch.magnitude = _round_to_grid(float(magnitudes.mean())) if has_enough_rows else 0.0
-    excesses = np.maximum(sizes.distances[is_member] - MAX_ORDINARY_DISTANCE, 0)
-    batch.mean_excess = _round_to_grid(float(excesses.mean()))
+def record_export_scale(export: Export, sizes: RowSizes, members: BoolArray | IntArray) -> None:
+    """Set `magnitude` and `mean_excess` of `export`, whose rows `members` selects."""
+    magnitudes = sizes.magnitudes[members]
+    has_enough_rows = len(magnitudes) >= _MIN_CLASS_ROW_COUNT
+    export.magnitude = _round_to_grid(float(magnitudes.mean())) if has_enough_rows else 0.0
+    excesses = np.maximum(sizes.distances[members] - MAX_ORDINARY_DISTANCE, 0)
+    export.mean_excess = _round_to_grid(float(excesses.mean()))
 
 
-def find_extreme_batches(
-    batches: Sequence[Batch], magnitude: float, transform: PublicTransform, table_row_count: int
-) -> list[Batch]:
-    """Return the stored batches that are extreme for the reference set and a new file.
+def find_extreme_exports(
+    exports: Sequence[Export], magnitude: float, transform: PublicTransform, table_row_count: int
+) -> list[Export]:
+    """Return the stored exports that are extreme for the reference set and a new file.
 
     Each was accepted because it was homogeneous. The new file has `magnitude`.
     """
     if not magnitude:
         return []
     unit = max(magnitude, _compute_reference_norms(transform)[1])
-    extreme = [x for x in batches if x.record_count and x.magnitude > MAX_ORDINARY_DISTANCE * unit]
+    extreme = [x for x in exports if x.record_count and x.magnitude > MAX_ORDINARY_DISTANCE * unit]
     excess = sum(x.record_count * (x.magnitude / unit - MAX_ORDINARY_DISTANCE) for x in extreme)
     return extreme if excess > _compute_max_excess(table_row_count) else []
 
@@ -186,10 +184,10 @@ def _compute_magnitude_units(
 
 
 def require_ordinary_rows(
-    distances: FloatArray, is_selected: BoolArray, earlier_batches: Sequence[Batch]
+    distances: FloatArray, is_selected: BoolArray, earlier_exports: Sequence[Export]
 ) -> None:
     """Raise `invalid_file` if `describe_extreme_rows` finds any."""
-    if description := describe_extreme_rows(distances, is_selected, earlier_batches):
+    if description := describe_extreme_rows(distances, is_selected, earlier_exports):
         raise build_file_error(
             f"{description}, as from corrupt images or another preprocessing. Quotes cannot "
             "predict training on them: correct or remove them, or pass --clip-extreme-rows "
@@ -198,16 +196,16 @@ def require_ordinary_rows(
 
 
 def describe_extreme_rows(
-    distances: FloatArray, is_selected: BoolArray, earlier_batches: Sequence[Batch] = ()
+    distances: FloatArray, is_selected: BoolArray, earlier_exports: Sequence[Export] = ()
 ) -> str | None:
     """Name the extreme rows among the selected ones, or return None if they have little effect.
 
-    Their effect adds to that of `earlier_batches`, so that short files share one allowance.
+    Their effect adds to that of `earlier_exports`, so that short files share one allowance.
     """
     excesses = np.where(is_selected, np.maximum(distances - MAX_ORDINARY_DISTANCE, 0), 0)
     excess, row_count = excesses.sum(), int(is_selected.sum())
-    earlier_excess = sum(batch.record_count * batch.mean_excess for batch in earlier_batches)
-    table_row_count = row_count + sum(batch.record_count for batch in earlier_batches)
+    earlier_excess = sum(export.record_count * export.mean_excess for export in earlier_exports)
+    table_row_count = row_count + sum(export.record_count for export in earlier_exports)
     if not excess or (
         excess <= _compute_max_excess(row_count)
         and excess + earlier_excess <= _compute_max_excess(table_row_count)

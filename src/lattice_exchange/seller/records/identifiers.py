@@ -29,7 +29,7 @@ from lattice_exchange.seller.records.record_index import (
     IdRole,
     RecordIndex,
 )
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Export
 
 _REFERENCE_PREFIX = "lattice-key:"
 _REFERENCE_PATTERN = re.compile(_REFERENCE_PREFIX + "([0-9a-f]{16})")
@@ -229,12 +229,12 @@ def find_known_keys(index: RecordIndex, role: IdRole, keys: Keys) -> BoolArray:
     return is_erased | find_members(keys, index.get_row_keys(role))
 
 
-def describe_rows(index: RecordIndex, batches: list[Batch], row_indices: IntArray) -> list[str]:
+def describe_rows(index: RecordIndex, exports: list[Export], row_indices: IntArray) -> list[str]:
     """Return the file and the data row from which each of the stored rows was added."""
-    positions = np.searchsorted([batch.stop_index for batch in batches], row_indices, side="right")
+    positions = np.searchsorted([x.stop_index for x in exports], row_indices, side="right")
     return [
-        f"{f'data row {number}' if number else 'a row'} of {batches[position].source} "
-        f"(batch {batches[position].batch_id})"
+        f"{f'data row {number}' if number else 'a row'} of {exports[position].source} "
+        f"(batch {exports[position].export_id})"
         for position, number in zip(
             positions, index.identities["data_row"][row_indices], strict=True
         )

@@ -31,8 +31,8 @@ from lattice_exchange.seller.records.recovery import ChangeKind, commit_index
 from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, UnreleasedMoves
-from lattice_exchange.seller.state.segments import abandon_enrollment
+from lattice_exchange.seller.state.documents import Batch, Export, UnreleasedMoves
+from lattice_exchange.seller.state.segments import abandon_enrollment, close_open_batch
 
 DEFAULT_MAX_RECORDS_PER_PATIENT = 2
 _RHO_TOLERANCE = 1e-12
@@ -181,6 +181,7 @@ def _record_moved_rows(state: SellerState, metadata: Entries, is_moved: BoolArra
         if is_unused and is_moved[batch.row_range].any():
             batch.max_records_per_patient = DEFAULT_MAX_RECORDS_PER_PATIENT
             state.put_document(batch, batch.batch_id)
+            close_open_batch(state)  # The noise of its size test may be for a lower limit.
     recount_units(state, metadata)
 
 
@@ -192,18 +193,25 @@ def _find_released_rows(
     positions = np.searchsorted([batch.stop_index for batch in batches], rows, side="right")
     source_ids = np.array([batch.batch_id for batch in batches])[positions]
     is_sketched = np.array([batch.buffered_delta > 0 for batch in batches])[positions]
-    return source_ids, is_sketched | _find_trained_rows(state, source_ids, budget_ids)
+    return source_ids, is_sketched | _find_trained_rows(state, rows, budget_ids)
 
 
-def _find_trained_rows(state: SellerState, source_ids: IntArray, budget_ids: IntArray) -> BoolArray:
+def _find_trained_rows(state: SellerState, rows: IntArray, budget_ids: IntArray) -> BoolArray:
     """Return which rows training or the stored counts may have read, even without a sketch.
 
     It reads the checkpoint and not the sessions, because a restore can lose those.
     """
     accountant = Accountant(state)
-    paying_ids = [x.batch_id for x in accountant.get_checkpoint().spending if x.purpose != "sketch"]
-    is_committed = np.isin(source_ids, list(accountant.list_released_batch_ids()))
-    return is_committed & np.isin(budget_ids, paying_ids)
+    paying_ids = [x.batch_id for x in accountant.get_budget().spending if x.purpose != "sketch"]
+    exports, successor_ids = state.get_all(Export), accountant.list_successor_ids()
+    released_ids = {export.export_id for export in accountant.select_released_exports(exports)}
+    # A lost history may have committed any export of a batch that has inherited its spending.
+    is_committed = np.array(
+        [x.export_id in released_ids or x.batch_id in successor_ids for x in exports]
+    )
+    positions = np.searchsorted([export.stop_index for export in exports], rows, side="right")
+    is_trained: BoolArray = is_committed[positions] & np.isin(budget_ids, paying_ids)
+    return is_trained
 
 
 def _list_release_history(index: RecordIndex, rows: IntArray, old_patients: Keys) -> Entries:

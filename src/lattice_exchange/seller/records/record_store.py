@@ -128,13 +128,17 @@ class RecordStore:
         return self.map_index().metadata
 
     def select_labels(
-        self, batch_ids: Iterable[int], budget_batch_ids: Iterable[int] | None = None
+        self,
+        batch_ids: Iterable[int],
+        budget_batch_ids: Iterable[int] | None = None,
+        stop_index: int | None = None,
     ) -> NDArray[np.int16]:
         """Return each row's class index, or `NO_LABEL` if it is not selected.
 
         Args:
             batch_ids: The batches that store the selected records.
             budget_batch_ids: The batches that pay for them. Defaults to `batch_ids`.
+            stop_index: No row from this index on is selected.
         """
         batch_ids = list(batch_ids)
         metadata = self.map_metadata()
@@ -143,6 +147,8 @@ class RecordStore:
             labels[batch.row_range] = metadata["label"][batch.row_range]
         paying_ids = batch_ids if budget_batch_ids is None else list(budget_batch_ids)
         labels[~np.isin(metadata["budget_batch_id"], paying_ids)] = NO_LABEL
+        if stop_index is not None:
+            labels[stop_index:] = NO_LABEL
         return labels
 
     def write_index(self, index: RecordIndex) -> int:

@@ -19,7 +19,13 @@ from lattice_exchange.seller.records.releases.baselines import record_row_change
 from lattice_exchange.seller.records.releases.stored_counts import record_relabelled_rows
 from lattice_exchange.seller.records.segment_updates import update_segments
 from lattice_exchange.seller.state.database import RESTORE_ADVICE, SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, StoreStep, StoreVersion
+from lattice_exchange.seller.state.documents import (
+    LIVE_STATES,
+    Batch,
+    Export,
+    StoreStep,
+    StoreVersion,
+)
 from lattice_exchange.seller.state.locks import get_writer_lock
 from lattice_exchange.seller.state.segment_files import destroy_unused_files, has_earlier_index
 from lattice_exchange.seller.state.segments import abandon_enrollment, combine_segments
@@ -79,6 +85,11 @@ def commit_index(
             "update": "prove",
         }
         state.put_document(StoreVersion(generation, next_steps.get(kind)))
+        for export in state.get_all(Export) if kind == "update" else ():
+            labels = index.metadata["label"][export.row_range]
+            if (record_count := int(np.count_nonzero(labels != NO_LABEL))) != export.record_count:
+                export.record_count = record_count
+                state.put_document(export, export.export_id)
         listed_ids = combine_segments(state.list_segments(*LIVE_STATES)).unit_counts
         for batch in state.get_all(Batch):
             labels = index.metadata["label"][batch.row_range]

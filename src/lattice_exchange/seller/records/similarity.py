@@ -37,7 +37,7 @@ from lattice_exchange.seller.records.record_index import (
     Entries,
     IdRole,
 )
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Export
 
 CONFLICT_COLUMNS = (*ID_ROLES, "same_as", "data_row", "resembles")
 # Such a cell would be a formula or a comment, so a reference replaces the ID.
@@ -254,7 +254,7 @@ def _describe_keys(match: FileMatch, role: IdRole, keys: Keys) -> list[str]:
     descriptions = np.full(len(keys), "a linked ID", object)
     rows = find_first_indices(keys, index.get_row_keys(role))
     descriptions[rows >= 0] = describe_rows(
-        index, match.store.state.get_all(Batch), rows[rows >= 0]
+        index, match.store.state.get_all(Export), rows[rows >= 0]
     )
     rows = find_first_indices(keys, match.records.ids[role]["key"])
     descriptions[rows >= 0] = [f"data row {row + 1}" for row in rows[rows >= 0]]

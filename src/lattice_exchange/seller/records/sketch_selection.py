@@ -31,7 +31,7 @@ def update_selections(store: RecordStore) -> None:
     open_batches = [x for x in batches if not (x.is_committed or x.is_selection_final)]
     if not open_batches:
         return
-    was_selected = _read_selections(store, batches)
+    was_selected = read_selections(store, batches)
     is_selected, stages = was_selected.copy(), np.zeros(len(metadata), np.int32)
     charged_ids = Accountant(state).list_charged_batch_ids()
     for index, batch in enumerate(open_batches, start=1):
@@ -54,7 +54,7 @@ def find_sketch_rows(store: RecordStore) -> BoolArray:
     """Return, for each stored row, whether a sketch may read it."""
     with store.state.open_transaction():
         metadata, batches = store.map_metadata(), store.state.get_all(Batch)
-        is_selected, limits = _read_selections(store, batches), _list_limits(metadata, batches)
+        is_selected, limits = read_selections(store, batches), _list_limits(metadata, batches)
         # Patients that were linked after their selection can exceed the limit together.
         if len(contested := _find_contested_rows(metadata, is_selected, limits)):
             is_enrolled = find_segment_rows(store, *LIVE_STATES)
@@ -64,7 +64,8 @@ def find_sketch_rows(store: RecordStore) -> BoolArray:
     return is_selected
 
 
-def _read_selections(store: RecordStore, batches: Sequence[Batch]) -> BoolArray:
+def read_selections(store: RecordStore, batches: Sequence[Batch]) -> BoolArray:
+    """Return the stored `SketchSelection` of all `batches`, as one mask of the store's rows."""
     is_selected = np.ones(store.count_rows(), bool)
     for batch in batches:
         if selection := store.state.get_document(SketchSelection, batch.batch_id):

@@ -1,8 +1,20 @@
 """The durable privacy accountant.
 
-A release takes three steps: `charge_batches` in the transaction that records the release, then
-`SpendingReplicator.confirm_checkpoint` so that the total also exists off this disk, and only then
-sending.
+Invariants, which tests/seller/records/test_record_model.py and
+tests/seller/releases/test_release_histories.py check against their own accounts:
+
+1. Each privacy unit has one budget batch, whose spending is at least what all releases have cost
+   that unit. A unit for which no batch covers that is withheld (`patient_budgets`).
+2. A charge succeeds only within the batch's ceiling and allocation (`privacy.budget`).
+3. A batch's spending never falls. A record that joins the open batch gets its spending so far.
+4. A release takes three steps: `charge_batches` in the transaction that records the release, then
+   `SpendingReplicator.confirm_checkpoint` so that the total also exists off this disk, and only
+   then sending. A release reads only exports that the checkpoint names (`checkpoint_ids`).
+5. Once this disk has merged a checkpoint that names an export which it lacks, every export that
+   the checkpoint does not name has at least that lost spending, unless the clinic states that it
+   was never released.
+6. Charges and checkpoints depend only on earlier releases and on the clinic's commands. No charge
+   is made for each export: the size of a batch is tested in one paid run, and then drawn once.
 """
 
 import itertools
@@ -26,6 +38,13 @@ from lattice_exchange.protocol.gateway.seller_messages import (
     Spending,
 )
 from lattice_exchange.protocol.gateway.training_messages import Budget
+from lattice_exchange.seller.state.checkpoint_ids import (
+    decode_checkpoint,
+    encode_checkpoint,
+    is_export_named,
+    name_exports,
+    replace_batch_ids,
+)
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     BATCH_ID_RANDOM_RANGE,
@@ -34,6 +53,7 @@ from lattice_exchange.seller.state.documents import (
     Batch,
     ConfirmedDecisions,
     CountedRows,
+    Export,
     LostSpending,
     Reservation,
     UnreportedBatches,
@@ -47,6 +67,8 @@ from lattice_exchange.seller.state.revisions import (
 from lattice_exchange.seller.state.segments import (
     abandon_enrollment,
     cancel_commit,
+    close_open_batch,
+    get_committed_stop_index,
     list_source_batch_ids,
     list_training_batches,
 )
@@ -78,32 +100,55 @@ class Accountant:
         self._state = state
 
     def get_checkpoint(self) -> Checkpoint:
-        """Return the total spending."""
-        return self._state.get_document(Checkpoint) or EMPTY_CHECKPOINT
+        """Return the total spending, as the exchange and the checkpoint file store it."""
+        with self._state.open_transaction():
+            return encode_checkpoint(self._state, self._read_checkpoint())
 
     def get_budget(self) -> PrivacyBudget:
         """Return the current ceiling and spending."""
-        settings, spending = self._state.get_settings(), self.get_checkpoint().spending
+        settings, spending = self._state.get_settings(), self._read_checkpoint().spending
         return PrivacyBudget(settings.ceiling_epsilon, spending, settings.first_release_batch_ids)
 
     def list_charged_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything."""
-        return {entry.batch_id for entry in self.get_checkpoint().spending}
+        return {entry.batch_id for entry in self._read_checkpoint().spending}
 
     def list_released_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything beyond what they inherited."""
         return self.list_charged_batch_ids() - self._get_lost_spending().inheriting_ids
 
+    def list_successor_ids(self) -> frozenset[int]:
+        """Return the batches that may hold the records of a batch that a restore has lost."""
+        return self._get_lost_spending().successor_ids
+
+    def select_released_exports(self, exports: Iterable[Export]) -> list[Export]:
+        """Return those of `exports` that a paid release may have read."""
+        released_ids = self.list_released_batch_ids()
+        batches = {x.batch_id: x for x in self._state.get_all(Batch) if x.batch_id in released_ids}
+        return [
+            x for x in exports if x.batch_id in batches and is_export_named(batches[x.batch_id], x)
+        ]
+
+    def record_committed_exports(self, batch_ids: Collection[int]) -> None:
+        """Name all exports of `batch_ids` in the checkpoint. Call this in a transaction."""
+        exports = (x for x in self._state.get_all(Export) if x.batch_id in batch_ids)
+        if batch_ids and name_exports(self._state, exports):
+            self._advance_checkpoint()
+
     def list_used_batch_ids(self) -> set[int]:
         """Return the stored batches, and the lost or discarded ones that have spending."""
         return self.list_charged_batch_ids() | self._list_stored_ids()
 
-    def forget_successors(self, batch_ids: Collection[int]) -> None:
-        """Treat the discarded `batch_ids` as lost ones, since a backup may still hold them."""
-        if not (lost := self._get_lost_spending()).successor_ids.isdisjoint(batch_ids):
-            lost.successor_ids = lost.successor_ids.difference(batch_ids)
-            lost.inheriting_ids = lost.inheriting_ids.difference(batch_ids)
+    def delete_batch(self, batch: Batch) -> None:
+        """Treat the unreleased `batch` as a lost one, since a backup may still hold it."""
+        self._state.delete_document(Batch, batch.batch_id)
+        if batch.batch_id in (lost := self._get_lost_spending()).successor_ids:
+            lost.successor_ids -= {batch.batch_id}
+            lost.inheriting_ids -= {batch.batch_id}
             self._state.put_document(lost)
+        if batch.checkpoint_id is not None:
+            new_ids = {batch.batch_id: batch.checkpoint_id}
+            self._state.put_document(replace_batch_ids(self._read_checkpoint(), new_ids))
 
     def mark_batches_released(self, batch_ids: Collection[int]) -> None:
         """Count the inherited spending of `batch_ids` as their own. Call this in a transaction."""
@@ -193,16 +238,18 @@ class Accountant:
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
-        self._state.put_document(replace(self.get_checkpoint(), manifest_sequence=sequence_number))
+        self._state.put_document(
+            replace(self._read_checkpoint(), manifest_sequence=sequence_number)
+        )
 
     def record_paid_answer(self, segment_id: str) -> None:
         """Name `segment_id` in the checkpoint. Call this in the transaction that charges for it."""
-        segment_ids = (*(self.get_checkpoint().paid_segment_ids or ()), segment_id)
+        segment_ids = (*(self._read_checkpoint().paid_segment_ids or ()), segment_id)
         self._advance_checkpoint(paid_segment_ids=segment_ids[-MAX_SEGMENT_COUNT:])
 
     def record_answered_round(self) -> None:
         """Count a training update or a mixture. Call this in the transaction that stores it."""
-        round_count = self.get_checkpoint().answered_round_count
+        round_count = self._read_checkpoint().answered_round_count
         self._advance_checkpoint(answered_round_count=round_count + 1)
 
     def record_decisions(self) -> None:
@@ -213,7 +260,7 @@ class Accountant:
         """
         with self._state.open_transaction():
             decision_count = self._state.get_settings().decision_count
-            if decision_count > self.get_checkpoint().decision_count:
+            if decision_count > self._read_checkpoint().decision_count:
                 self._advance_checkpoint(decision_count=decision_count)
 
     def record_confirmed_decisions(self, stored: Checkpoint) -> None:
@@ -230,13 +277,14 @@ class Accountant:
                 ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
             )
         # The node counts on from an adopted value, and the exchange returns those counts too.
-        max_value = max(MAX_ADOPTED_VALUE, self.get_checkpoint().largest_value)
+        max_value = max(MAX_ADOPTED_VALUE, self._read_checkpoint().largest_value)
         if other.largest_value > max_value:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
         with self._state.open_transaction():
-            batch_ids = self.list_used_batch_ids().union(x.batch_id for x in other.spending)
+            spending = decode_checkpoint(self._state, other).checkpoint.spending
+            batch_ids = self.list_used_batch_ids().union(x.batch_id for x in spending)
             if len(batch_ids) >= MAX_CHECKPOINT_BATCH_COUNT:
                 raise LatticeError(
                     ErrorCode.INVALID_REQUEST,
@@ -253,7 +301,8 @@ class Accountant:
             unreported_ids: The charged batches that this disk never showed to `other`'s holder.
         """
         with self._state.open_transaction():
-            local = self.get_checkpoint()
+            local = self._read_checkpoint()
+            other, complete_ids, lost_commits = decode_checkpoint(self._state, other)
             spending = merge_spending(local.spending, other.spending)
             merged = Checkpoint(
                 counter=local.counter,
@@ -269,7 +318,7 @@ class Accountant:
             own_ids |= shared_ids
             lost_entries = [entry for entry in other.spending if entry.batch_id not in own_ids]
             is_current = other == local or (merged == local and other.counter < local.counter)
-            if is_current and not lost_entries:
+            if is_current and not (lost_entries or lost_commits):
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             # Once a history lacks an answer, no later checkpoint can claim that it is included.
@@ -280,13 +329,13 @@ class Accountant:
             self._state.put_document(
                 replace(merged, counter=counter, paid_segment_ids=paid_ids or UNSET)
             )
+            name_exports(self._state, lost_commits)
+            close_open_batch(self._state)  # The lost history may have completed its size test.
             new_entries = set(spending) - set(local.spending)
             self._reopen_selections({x.batch_id for x in new_entries if x.purpose == "sketch"})
             self._adopt_later_lost_spending(new_entries, own_ids)
             if lost_entries:
-                self._record_lost_spending(
-                    lost_entries, shared_ids & {x.batch_id for x in other.spending}
-                )
+                self._record_lost_spending(lost_entries, shared_ids, complete_ids)
             self.mark_batches_released(own_ids & {entry.batch_id for entry in new_entries})
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
@@ -298,7 +347,9 @@ class Accountant:
                 batch_ids = list_training_batches(
                     self._state, self._state.list_segments("verified")
                 )
-                record_lost_sessions(self._state, batch_ids, list_source_batch_ids(self._state))
+                source_ids = list_source_batch_ids(self._state)
+                stop_index = get_committed_stop_index(self._state)
+                record_lost_sessions(self._state, batch_ids, source_ids, stop_index)
             self._discard_enrollment(local.spending, spending, paid_ids)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
@@ -320,7 +371,7 @@ class Accountant:
         with self._state.open_transaction():
             if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
-                known_spending = self.get_checkpoint().spending
+                known_spending = self._read_checkpoint().spending
                 released_ids = self.list_released_batch_ids()
                 self._store_spending(merge_spending(known_spending, inherited))
                 if not self._state.get_batch(batch_id).is_erased or batch_id not in released_ids:
@@ -385,7 +436,9 @@ class Accountant:
                 segment.answer_buffered_batch_ids -= batch_ids
             self._state.put_document(segment, segment.sequence_number)
 
-    def _record_lost_spending(self, lost_entries: list[Spending], shared_ids: set[int]) -> None:
+    def _record_lost_spending(
+        self, lost_entries: list[Spending], shared_ids: set[int], complete_ids: set[int]
+    ) -> None:
         """Keep the largest spending of the lost batches, whose records may return in any batch."""
         lost, batches = self._get_lost_spending(), self._state.get_all(Batch)
         lost.spending = merge_spending(lost.spending, _assign_batch(lost_entries, batch_id=1))
@@ -393,18 +446,21 @@ class Accountant:
         self._state.put_document(lost)
         if lost_ids & self._list_stored_ids():  # A backup with the other batch must see a lost ID.
             entries = _assign_batch(lost.spending, generate_batch_id(0))
-            self._store_spending(merge_spending(self.get_checkpoint().spending, entries))
+            self._store_spending(merge_spending(self._read_checkpoint().spending, entries))
         for batch in batches:
-            if batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids:
+            is_released = batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids
+            if is_released and batch.batch_id in complete_ids:
                 continue
             if batch.is_committed:  # Its plan assumed a whole budget, and its size is unreleased.
                 self._cancel_queued_commit([batch.batch_id], _CANCELLED_COMMIT_PROBLEM)
             self.inherit_lost_spending(batch.batch_id)
+            if is_released and batch.is_buffered:  # The lost history has added exports to it.
+                self.mark_batches_released({batch.batch_id})
         self._state.put_document(UnreportedBatches(self._get_unreported_ids() - lost_ids))
 
     def _adopt_later_lost_spending(self, new_entries: set[Spending], shared_ids: set[int]) -> None:
         """Inherit what a backup that holds the lost batches has spent on them since."""
-        lost, spending = self._get_lost_spending(), self.get_checkpoint().spending
+        lost, spending = self._get_lost_spending(), self._read_checkpoint().spending
         lost_ids = self._list_lost_ids() & shared_ids
         later = _assign_batch((x for x in new_entries if x.batch_id in lost_ids), batch_id=1)
         if merge_spending(lost.spending, later) == lost.spending:
@@ -413,6 +469,10 @@ class Accountant:
         self._state.put_document(lost)
         inherited = [x for key in lost.successor_ids for x in _assign_batch(lost.spending, key)]
         self._store_spending(merge_spending(spending, inherited))
+
+    def _read_checkpoint(self) -> Checkpoint:
+        """Return the stored checkpoint, whose entries have batch IDs and not checkpoint IDs."""
+        return self._state.get_document(Checkpoint) or EMPTY_CHECKPOINT
 
     def _list_stored_ids(self) -> set[int]:
         return {batch.batch_id for batch in self._state.get_all(Batch)}
@@ -440,7 +500,7 @@ class Accountant:
         self._advance_checkpoint(spending=spending)
 
     def _advance_checkpoint(self, **changes: object) -> None:
-        previous = self.get_checkpoint()
+        previous = self._read_checkpoint()
         self._state.put_document(replace(previous, counter=previous.counter + 1, **changes))
 
 

@@ -22,7 +22,7 @@ from lattice_exchange.seller.state.documents import (
     StoreVersion,
 )
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 RESTORE_ADVICE = "delete the data directory, and then put a backup in its place"
 _LOCK_TIMEOUT_SECONDS = 60.0
 
@@ -104,6 +104,12 @@ class SellerState:
         query = "SELECT value FROM documents WHERE kind = ? ORDER BY key"
         rows = self._database.execute(query, (kind.__name__,))
         return [msgspec.msgpack.decode(value, type=kind) for (value,) in rows]
+
+    def find_last(self, kind: type[DocumentT]) -> DocumentT | None:
+        """Return the document of type `kind` with the largest key, if there is one."""
+        query = "SELECT value FROM documents WHERE kind = ? ORDER BY key DESC LIMIT 1"
+        row = self._database.execute(query, (kind.__name__,)).fetchone()
+        return None if row is None else msgspec.msgpack.decode(row[0], type=kind)
 
     def put_document(self, document: msgspec.Struct, key: str | int = "") -> None:
         """Store `document`, replacing the one of its type under `key`."""

@@ -43,7 +43,7 @@ class Settings(msgspec.Struct):
         reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
         is_erasure_pending: The exchange has not acknowledged the latest erasure.
         prefixed_schema_hash: The schema whose hash names its row files, even if it is a first one.
-        erased_batch_ids: The uncommitted batches that an erasure has deleted. It may be repeated.
+        erased_batch_ids: The uncommitted exports that an erasure has deleted. It may be repeated.
     """
 
     fingerprint_key: bytes
@@ -90,12 +90,14 @@ class NoisySize(msgspec.Struct, frozen=True):
     Attributes:
         unit_size_histogram: See `draw_size_histogram`. Empty for a batch without patients.
         erased_batch_ids: The batches whose returning patients `unit_count` includes. They pay too.
+        draw_count: Each count is the sum of this many noisy ones.
     """
 
     record_count: int
     unit_count: int
     unit_size_histogram: tuple[int, ...] = ()
     erased_batch_ids: frozenset[int] = frozenset()
+    draw_count: int = 1
 
 
 class SketchSelection(msgspec.Struct):
@@ -104,27 +106,73 @@ class SketchSelection(msgspec.Struct):
     packed_mask: bytes
 
 
-class Batch(msgspec.Struct):
-    """The new records of one file: rows `start_index` to `stop_index` of the record store.
+class Export(msgspec.Struct):
+    """The new records of one added file: rows `start_index` to `stop_index` of the record store.
 
     Attributes:
+        export_id: The `batch_id` that `add` prints, and that `erase` and `discard-batch` take.
+        checkpoint_id: Names its batch in checkpoints while it is the batch's last committed export.
+            It is replaced if an earlier export of the batch is removed.
+        record_count: The number of these rows that were not erased.
+        magnitude: A typical row's distance from zero, rounded to a power of the root of 2.
+        mean_excess: See `record_export_scale`. Both are 0 if they were not measured.
+        erasure_sequence_number: That of the latest manifest when the clinic erased it as a whole.
+        is_withdrawn: It is erased, and no evidence that may have read it is on sale.
+    """
+
+    export_id: int
+    batch_id: int
+    checkpoint_id: int
+    source: str
+    start_index: int
+    stop_index: int
+    record_count: int
+    magnitude: float = 0.0
+    mean_excess: float = 0.0
+    erasure_sequence_number: int | None = None
+    is_withdrawn: bool = False
+
+    @property
+    def row_range(self) -> slice:
+        """The export's rows in the record store."""
+        return slice(self.start_index, self.stop_index)
+
+    @property
+    def is_erased(self) -> bool:
+        """Whether the clinic erased it as a whole."""
+        return self.erasure_sequence_number is not None
+
+
+class SizeTestNoise(msgspec.Struct, frozen=True):
+    """The secrets of `privacy.size_test`. `query` is for the next `commit` and its dry runs."""
+
+    threshold: int
+    query: int | None = None
+
+
+class Batch(msgspec.Struct):
+    """Consecutive exports that share a privacy budget: rows `start_index` to `stop_index`.
+
+    Attributes:
+        batch_id: The `checkpoint_id` of its first export.
         record_count: The number of these rows that were not erased.
         max_records_per_patient: The most that sketches read. None if it has no patients.
-        is_erased: Whether the clinic erased the batch as a whole. Segments cover every other
+        is_erased: Whether the clinic erased all of its exports. Segments cover every other
             batch, even an empty one, because leaving it out would disclose that it is empty.
         is_withdrawn: It is erased, no live segment covers it, and it pays for no later record.
-        is_committed: Whether the clinic has asked to list it. `noisy_size` is then paid for.
+        is_committed: Whether the clinic has asked to list it, and `noisy_size` is paid for.
+        is_buffered: A `commit` has paid for its size test, and found it too small.
+        size_test_noise: Exists while the batch is open. Only the last batch can be.
+        committed_stop_index: The end of its last export that any `commit` has covered, or 0.
+        checkpoint_id: Its ID in checkpoints, if that is not `batch_id`. See `checkpoint_ids`.
         buffered_cost: What releases have cost a unit whose records are in no live segment.
         buffered_delta: The reserved delta that those releases have taken from one such record.
-        magnitude: A typical row's distance from zero, rounded to a power of the root of 2.
-        mean_excess: See `compute_mean_excess`. Both are 0 if they were not measured.
         is_selection_final: A sketch has read its `SketchSelection`, which outlives that segment.
         is_size_outdated: Records were erased or corrected since `noisy_size` was paid for, and
             before a segment has published it.
     """
 
     batch_id: int
-    source: str
     start_index: int
     stop_index: int
     record_count: int
@@ -132,13 +180,20 @@ class Batch(msgspec.Struct):
     is_erased: bool = False
     is_withdrawn: bool = False
     is_committed: bool = False
+    is_buffered: bool = False
+    size_test_noise: SizeTestNoise | None = None
+    committed_stop_index: int = 0
+    checkpoint_id: int | None = None
     noisy_size: NoisySize | None = None
     buffered_cost: Curve = ZERO_CURVE
     buffered_delta: float = 0.0
-    magnitude: float = 0.0
-    mean_excess: float = 0.0
     is_selection_final: bool = False
     is_size_outdated: bool = False
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the next export may join it."""
+        return self.size_test_noise is not None
 
     @property
     def row_range(self) -> slice:
@@ -147,7 +202,7 @@ class Batch(msgspec.Struct):
 
 
 def generate_batch_id(previous_id: int) -> int:
-    """Return an ID that sorts after `previous_id`, and that no lost or discarded batch had."""
+    """Return an ID that sorts after `previous_id`, and that no lost or discarded export had."""
     position = previous_id // BATCH_ID_RANDOM_RANGE + 1
     return position * BATCH_ID_RANDOM_RANGE + secrets.randbelow(BATCH_ID_RANDOM_RANGE)
 
@@ -263,6 +318,7 @@ class CountInputs(msgspec.Struct, frozen=True):
     erasure_count: int
     sequence_numbers: tuple[int, ...]
     source_batch_ids: tuple[int, ...]
+    stop_index: int | None = None
 
 
 class CountRelease(msgspec.Struct):
@@ -282,6 +338,7 @@ class CountedRows(msgspec.Struct):
         bound_exponents: See `NoisyClassCounts`.
         threshold_noise: Secret. See `ChangeTest`.
         revision_id: That of `RevisionStatus` then.
+        test_count: The tests that have used `threshold_noise`.
     """
 
     packed_mask: bytes
@@ -291,6 +348,7 @@ class CountedRows(msgspec.Struct):
     bound_exponents: tuple[int, ...]
     threshold_noise: int
     revision_id: str | None = None
+    test_count: int = 0
 
 
 class TrainingSession(msgspec.Struct):
@@ -309,6 +367,7 @@ class TrainingSession(msgspec.Struct):
         continued_batch_ids: Those of the earlier pilots from whose models it may start.
         erasure_count: That of `Settings` when it was opened.
         is_outdated: A withdrawal or a large change has ended the sale of its result.
+        stop_index: It reads no row from this index on, which later exports add to the open batch.
     """
 
     request: OpenTraining
@@ -326,13 +385,14 @@ class TrainingSession(msgspec.Struct):
     continued_batch_ids: tuple[int, ...] = ()
     erasure_count: int = 0
     is_outdated: bool = False
+    stop_index: int | None = None
 
 
 class TrainingBaseline(msgspec.Struct):
     """How the records differ from those that the sessions `pilot_ids` have read. Secret.
 
     Attributes:
-        batch_ids: See `TrainingSession`, also for `later_batch_ids`.
+        batch_ids: See `TrainingSession`, also for `later_batch_ids` and `stop_index`.
         paying_ids: The batches that pay for the comparison, which reads only their units.
         noise_scale: See `select_noise_scale`.
         unit_weights: See `draw_unit_weights`.
@@ -348,6 +408,7 @@ class TrainingBaseline(msgspec.Struct):
     unit_weights: tuple[int, ...] = ()
     changed_rows: bytes = b""
     threshold_noise: int | None = None
+    stop_index: int | None = None
 
     @property
     def key(self) -> str:

@@ -25,6 +25,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     Batch,
+    Export,
     RevisionStatus,
     TrainingBaseline,
     TrainingSession,
@@ -78,7 +79,10 @@ def find_audited_session(state: SellerState, audit: OpenTraining) -> TrainingSes
 
 
 def record_lost_sessions(
-    state: SellerState, batch_ids: Collection[int], source_batch_ids: Collection[int]
+    state: SellerState,
+    batch_ids: Collection[int],
+    source_batch_ids: Collection[int],
+    stop_index: int,
 ) -> None:
     """Assume that sessions which a restore has lost read all of today's `source_batch_ids`.
 
@@ -95,6 +99,7 @@ def record_lost_sessions(
             is_closed=True,
             later_batch_ids=tuple(key for key in source_batch_ids if key not in batch_ids),
             erasure_count=state.get_settings().erasure_count,
+            stop_index=stop_index,
         )
         for earlier in filter(_is_lost, state.get_all(TrainingSession)):
             is_same = replace(earlier, request=session.request) == session
@@ -141,10 +146,20 @@ def start_revision(state: SellerState, outdated_pilot_ids: Collection[str] = ())
 def list_withdrawn_pilot_ids(state: SellerState) -> list[str]:
     """Return the current sessions that a withdrawn batch has influenced."""
     withdrawn_ids = {batch.batch_id for batch in state.get_all(Batch) if batch.is_withdrawn}
+    exports = [x for x in state.get_all(Export) if x.batch_id in withdrawn_ids]
+    return list_influenced_pilot_ids(state, exports)
+
+
+def list_influenced_pilot_ids(state: SellerState, exports: Collection[Export]) -> list[str]:
+    """Return the current sessions that one of `exports` may have influenced."""
     return [
         session.request.pilot_id
         for session in list_current_sessions(state)
-        if not withdrawn_ids.isdisjoint(_list_influencing_batch_ids(session))
+        if any(
+            export.batch_id in _list_influencing_batch_ids(session)
+            and (session.stop_index is None or export.start_index < session.stop_index)
+            for export in exports
+        )
     ]
 
 

@@ -18,6 +18,7 @@ from lattice_exchange.seller.state.documents import (
     Batch,
     CountInputs,
     CountRelease,
+    Export,
     Listing,
     Segment,
 )
@@ -64,8 +65,30 @@ def list_training_batches(state: SellerState, segments: list[Segment]) -> dict[i
 
 
 def list_source_batch_ids(state: SellerState) -> tuple[int, ...]:
-    """Return the batches in which training reads the records of listed units."""
-    return tuple(x.batch_id for x in state.get_all(Batch) if x.is_committed and not x.is_erased)
+    """Return the batches in which training reads the committed records of listed units."""
+    batches = state.get_all(Batch)
+    # Only a batch's noisy size counts the patients who have returned from an erased batch.
+    needs_size = any(
+        x.is_erased and x.max_records_per_patient and not x.is_withdrawn for x in batches
+    )
+    return tuple(
+        batch.batch_id
+        for batch in batches
+        if not batch.is_erased and (batch.is_committed or (batch.is_buffered and not needs_size))
+    )
+
+
+def get_committed_stop_index(state: SellerState) -> int:
+    """Return the index from which the rows of `list_source_batch_ids` are uncommitted."""
+    return max((batch.committed_stop_index for batch in state.get_all(Batch)), default=0)
+
+
+def close_open_batch(state: SellerState) -> None:
+    """Have the next export start a new batch, and the next `commit` draw this one's size."""
+    for batch in state.get_all(Batch):
+        if batch.is_open:
+            batch.size_test_noise = None
+            state.put_document(batch, batch.batch_id)
 
 
 def find_due_count_inputs(state: SellerState) -> CountInputs | None:
@@ -237,18 +260,26 @@ def end_segment(state: SellerState, sequence_number: int, problem: str | None = 
         cancel_commit(state, list(segment.unit_counts), problem)
 
 
-def withdraw_batches(state: SellerState, batch_ids: Collection[int]) -> None:
-    """End the sale of each segment, pilot and job that read `batch_ids`, and read them no more."""
-    live_segments = state.list_segments(*LIVE_STATES)
-    for batch_id in batch_ids:
-        for segment in list_segments_of_batch(live_segments, batch_id):
+def withdraw_exports(state: SellerState, export_ids: Collection[int]) -> None:
+    """End the sale of each segment, pilot and job that may have read the erased `export_ids`.
+
+    A batch whose exports are all withdrawn pays for no later record.
+    """
+    if not export_ids:
+        return
+    exports, live_segments = state.get_all(Export), state.list_segments(*LIVE_STATES)
+    withdrawn = [x for x in exports if x.export_id in export_ids and not x.is_withdrawn]
+    for export in withdrawn:
+        for segment in list_segments_of_export(live_segments, export):
             end_segment(state, segment.sequence_number)
-    for batch in state.get_all(Batch):
-        if batch.batch_id in batch_ids:
-            batch.is_erased = batch.is_withdrawn = True
-            state.put_document(batch, batch.batch_id)
-    if batch_ids and state.list_segments("verified"):  # Even if no known session has read them.
-        revisions.start_revision(state, revisions.list_withdrawn_pilot_ids(state))
+        export.is_withdrawn = True
+        state.put_document(export, export.export_id)
+    remaining_ids = {export.batch_id for export in exports if not export.is_withdrawn}
+    for batch in map(state.get_batch, {export.batch_id for export in withdrawn} - remaining_ids):
+        batch.is_erased, batch.is_withdrawn, batch.size_test_noise = True, True, None
+        state.put_document(batch, batch.batch_id)
+    if withdrawn and state.list_segments("verified"):  # Even if no known session has read them.
+        revisions.start_revision(state, revisions.list_influenced_pilot_ids(state, withdrawn))
 
 
 def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None) -> None:
@@ -256,7 +287,7 @@ def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None)
     with state.edit_settings() as settings:
         settings.enrollment_problem = problem or settings.enrollment_problem
         for batch in map(state.get_batch, batch_ids):
-            batch.is_committed, batch.noisy_size = False, None
+            batch.is_committed, batch.is_buffered, batch.noisy_size = False, False, None
             state.put_document(batch, batch.batch_id)
 
 
@@ -284,11 +315,22 @@ def list_segments_of_batch(live_segments: list[Segment], batch_id: int) -> list[
     ]
 
 
+def list_segments_of_export(live_segments: list[Segment], export: Export) -> list[Segment]:
+    """Return the `live_segments` whose sketch may include records of `export`."""
+    last_number = export.erasure_sequence_number
+    return [
+        segment
+        for segment in list_segments_of_batch(live_segments, export.batch_id)
+        if last_number is None or segment.sequence_number <= last_number
+    ]
+
+
 def _read_count_inputs(state: SellerState) -> CountInputs:
     return CountInputs(
         state.get_settings().erasure_count,
         tuple(segment.sequence_number for segment in state.list_segments("verified")),
         list_source_batch_ids(state),
+        get_committed_stop_index(state),
     )
 
 

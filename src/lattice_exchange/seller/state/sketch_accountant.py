@@ -9,13 +9,32 @@ depends on no record, and discloses neither a returning patient nor a buffered c
 from collections.abc import Mapping, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from lattice_exchange.privacy import accounting
-from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, add_curves, get_rho
+from lattice_exchange.privacy.accounting import (
+    ZERO_CURVE,
+    Curve,
+    add_curves,
+    compute_gaussian_curve,
+    get_rho,
+)
 from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
-from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA, MAX_SKETCH_SHARE
+from lattice_exchange.privacy.sketch_budget import (
+    ANSWER_DELTA,
+    COUNT_DELTA,
+    MAX_SKETCH_SHARE,
+    SIZE_TEST_RHO,
+)
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, CountRelease, Segment, SketchScope
+from lattice_exchange.seller.state.documents import (
+    LIVE_STATES,
+    Batch,
+    CountRelease,
+    Segment,
+    SketchScope,
+)
 from lattice_exchange.seller.state.sketch_costs import (
     SketchCosts,
     compute_size_cost,
@@ -26,6 +45,7 @@ from lattice_exchange.seller.state.sketch_costs import (
 _RESERVED_DELTA = accounting.RESERVED_DELTA_SHARE * accounting.DEFAULT_DELTA
 # An update that predates the detection of a restore reuses the lost history's threshold noise.
 _REPEATED_ERASURE_FACTOR = 9 / 8
+_SIZE_TEST_COST = compute_gaussian_curve(SIZE_TEST_RHO)
 
 
 class SketchAccountant:
@@ -36,6 +56,7 @@ class SketchAccountant:
         self._accountant = Accountant(state)
         self._batches = {batch.batch_id: batch for batch in state.get_all(Batch)}
         self.budget = self._accountant.get_budget()
+        self._has_segments = bool(state.list_segments(*LIVE_STATES))
         self.unit_limits = compute_unit_limits(self._batches.values())
 
     def is_within_ceiling(self, batch_id: int) -> bool:
@@ -67,27 +88,47 @@ class SketchAccountant:
         )
         return SketchScope(rho, source_ids, budget_ids)
 
-    def predict_budget(self, batch_ids: list[int], scope: SketchScope | None) -> PrivacyBudget:
-        """Return the budget after committing `batch_ids` and, if it is given, sketching `scope`."""
-        totals = {key: self._predict_total(key, None) for key in batch_ids}
+    def predict_budget(
+        self, batch_ids: list[int], buffered_id: int | None, scope: SketchScope | None
+    ) -> PrivacyBudget:
+        """Return the budget after `commit_batches` and, if it is given, a sketch of `scope`."""
+        totals = self._predict_commit_totals(batch_ids, buffered_id)
         if scope is not None:
             totals |= {key: self._predict_total(key, scope.rho) for key in scope.source_batch_ids}
         return self.budget.add_costs(self._spread_totals(totals), "sketch")
 
-    def commit_batches(self, batch_ids: list[int]) -> None:
-        """Pay for the noisy sizes of `batch_ids`, on which the node may then act."""
-        totals, erased_ids = {}, set[int]()
-        for batch in (self._batches[key] for key in batch_ids):
-            if not batch.is_committed:
-                batch.buffered_cost = self._predict_total(batch.batch_id, None)
-                batch.is_committed, totals[batch.batch_id] = True, batch.buffered_cost
+    def commit_batches(self, batch_ids: list[int], buffered_id: int | None = None) -> None:
+        """Close `batch_ids` and pay for their noisy sizes, on which the node may then act.
+
+        Args:
+            buffered_id: The open batch, if it has failed its size test and stays open.
+        """
+        totals, erased_ids = self._predict_commit_totals(batch_ids, buffered_id), set[int]()
+        for batch in (self._batches[key] for key in totals):
+            batch.buffered_cost = totals[batch.batch_id]
+            if batch.batch_id == buffered_id:
+                batch.is_buffered = True
+            else:
+                batch.is_committed, batch.size_test_noise = True, None
                 erased_ids.update(batch.noisy_size.erased_batch_ids if batch.noisy_size else ())
+            self._state.put_document(batch, batch.batch_id)
+            if batch.max_records_per_patient and not self._state.get_document(CountRelease):
+                self._state.put_document(CountRelease())
+        for batch in self._batches.values():
+            if batch.batch_id == buffered_id and batch.size_test_noise:
+                batch.size_test_noise = replace(batch.size_test_noise, query=None)
                 self._state.put_document(batch, batch.batch_id)
-                if batch.max_records_per_patient and not self._state.get_document(CountRelease):
-                    self._state.put_document(CountRelease())
         if totals:
             self._accountant.charge_batches(self._spread_totals(totals), "sketch", release_count=0)
         self._accountant.charge_unit_counts(erased_ids)
+        self._accountant.record_committed_exports(
+            {
+                key
+                for key, batch in self._batches.items()
+                if (batch.is_committed or batch.is_buffered)
+                and batch.committed_stop_index < batch.stop_index
+            }
+        )
 
     def charge_counts(self, scope: SketchScope) -> None:
         """Pay for a manifest's class counts, which read every record of `scope`."""
@@ -142,10 +183,24 @@ class SketchAccountant:
     def _compute_costs(self, batch_id: int, rho: float) -> SketchCosts:
         return compute_sketch_costs(rho, self.unit_limits[batch_id])
 
+    def _predict_commit_totals(
+        self, batch_ids: list[int], buffered_id: int | None
+    ) -> dict[int, Curve]:
+        """Return the new `buffered_cost` of each batch that a commit charges."""
+        new_ids = (key for key in batch_ids if not self._batches[key].is_committed)
+        totals = {key: self._predict_total(key, None) for key in new_ids}
+        if buffered_id is not None and not self._batches[buffered_id].is_buffered:
+            totals[buffered_id] = add_curves(
+                self._batches[buffered_id].buffered_cost, _SIZE_TEST_COST
+            )
+        return totals
+
     def _predict_total(self, batch_id: int, rho: float | None) -> Curve:
         """Return what a buffered unit will have paid after a commit, and a sketch with `rho`."""
         batch = self._batches[batch_id]
         curves = [batch.buffered_cost]
+        if batch.is_open and self._has_segments and not batch.is_buffered:  # Only an append.
+            curves.append(_SIZE_TEST_COST)
         if not batch.is_committed:
             has_patients = batch.max_records_per_patient is not None
             curves.append(compute_size_cost(self.unit_limits[batch_id], has_patients=has_patients))

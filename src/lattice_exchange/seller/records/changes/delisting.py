@@ -16,7 +16,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.state import revisions, segments
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, TrainingSession
+from lattice_exchange.seller.state.documents import LIVE_STATES, Export, TrainingSession
 
 
 @dataclass(frozen=True)
@@ -35,20 +35,20 @@ class DelistingReporter:
 
     Args:
         labels: Each stored row's label after the erasure.
-        batch_ids: The batches that it withdraws.
+        exports: Those that it withdraws.
     """
 
     def __init__(
-        self, store: RecordStore, labels: NDArray[np.int16], batch_ids: Sequence[int] = ()
+        self, store: RecordStore, labels: NDArray[np.int16], exports: Sequence[Export] = ()
     ) -> None:
-        self._store, self._batch_ids = store, batch_ids
+        self._store, self._export_ids = store, {export.export_id for export in exports}
         live = [item for item in store.state.list_segments(*LIVE_STATES) if item.segment_id]
         self._causes = {
-            segment.sequence_number: f"its sketch covers batch {batch_id}"
-            for batch_id in batch_ids
-            for segment in segments.list_segments_of_batch(live, batch_id)
+            segment.sequence_number: f"its sketch covers batch {export.export_id}"
+            for export in exports
+            for segment in segments.list_segments_of_export(live, export)
         }
-        self._pilot_warnings = _describe_withdrawn_pilots(store.state, batch_ids)
+        self._pilot_warnings = _describe_withdrawn_pilots(store.state, self._export_ids)
         self.remaining_rows = {
             segment.sequence_number: _list_remaining_rows(store, segment.sequence_number, labels)
             for segment in live
@@ -69,7 +69,7 @@ class DelistingReporter:
         if not causes:
             return Delisting(warnings=self._pilot_warnings)
         with state.open_dry_run():
-            segments.withdraw_batches(state, self._batch_ids)
+            segments.withdraw_exports(state, self._export_ids)
             for number in causes:
                 segments.end_segment(state, number)
             plan = plan_enrollment(self._store, includes_uncommitted=True)
@@ -91,12 +91,12 @@ class DelistingReporter:
         )
 
 
-def _describe_withdrawn_pilots(state: SellerState, batch_ids: Sequence[int]) -> tuple[str, ...]:
-    if not batch_ids:
+def _describe_withdrawn_pilots(state: SellerState, export_ids: set[int]) -> tuple[str, ...]:
+    if not export_ids:
         return ()
     with state.open_dry_run():
         earlier_sessions = revisions.list_current_sessions(state)
-        segments.withdraw_batches(state, batch_ids)
+        segments.withdraw_exports(state, export_ids)
         sessions = (
             state.get_document(TrainingSession, x.request.pilot_id) for x in earlier_sessions
         )

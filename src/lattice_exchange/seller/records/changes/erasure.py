@@ -10,7 +10,7 @@ import numpy as np
 from lattice_exchange.datasets.table import MISSING_CATEGORY
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.records.changes.batch_removal import delete_batches, remove_rows
+from lattice_exchange.seller.records.changes.batch_removal import ExportRemoval
 from lattice_exchange.seller.records.changes.delisting import DelistingReporter
 from lattice_exchange.seller.records.identifiers import (
     describe_rows,
@@ -45,20 +45,21 @@ from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.unit_counts import count_returned_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
-from lattice_exchange.seller.state.segments import withdraw_batches
+from lattice_exchange.seller.state.documents import Export
+from lattice_exchange.seller.state.segments import withdraw_exports
 
 _MAX_LISTED_RECORD_COUNT = 100
 
 
 @dataclass(frozen=True)
 class ErasureRequest:
-    """The patients, records and whole batches to erase.
+    """The patients, records and whole exports to erase.
 
     Attributes:
         sources: Files whose rows name records by ID or, without one, by their exact features.
-        withdraws_evidence: End every segment that covers one of `batch_ids`, although other
-            batches have paid for its sketch and pilots.
+        batch_ids: The `export_id` of each export, which `add` prints as `batch_id`.
+        withdraws_evidence: End every segment that covers one of those exports, although other
+            records have paid for its sketch and pilots.
         requires_matches: Refuse the whole request if one of its names matches nothing.
     """
 
@@ -114,9 +115,9 @@ def erase_records(
             is invalid. Nothing changes.
     """
     with open_store_for_writing(state) as store:
-        index, all_batches = store.map_index(), state.get_all(Batch)
-        batches = [batch for batch in all_batches if batch.batch_id in request.batch_ids]
-        known_ids = {batch.batch_id for batch in batches} | state.get_settings().erased_batch_ids
+        index, all_exports = store.map_index(), state.get_all(Export)
+        exports = [export for export in all_exports if export.export_id in request.batch_ids]
+        known_ids = {export.export_id for export in exports} | state.get_settings().erased_batch_ids
         unknown_ids = set(request.batch_ids) - known_ids
         if unknown_ids and not (
             known_ids.intersection(request.batch_ids)
@@ -126,7 +127,7 @@ def erase_records(
         ):
             raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
         record_count, selection = int(index.is_stored.sum()), _Selection(store, index)
-        selection.add_request(request, batches)
+        selection.add_request(request, exports)
         selection.erase_rows()
         similar_rows = selection.find_similar_rows()
         unmatched_count = selection.unmatched_count + len(unknown_ids)
@@ -134,49 +135,52 @@ def erase_records(
             raise _build_unmatched_error(
                 unmatched_count,
                 record_count - int(index.is_stored.sum()),
-                _list_similar_records(index, all_batches, similar_rows),
+                _list_similar_records(index, all_exports, similar_rows),
                 _list_warnings(index, request, set(), 0),
             )
-        released_ids = Accountant(state).list_released_batch_ids()
-        removed_ids = {batch.batch_id for batch in batches} - released_ids
-        withdrawn_ids = _select_withdrawn_ids(all_batches, request) - removed_ids
-        reporter = DelistingReporter(store, index.metadata["label"], sorted(withdrawn_ids))
-        if removed_ids:
-            remove_rows(state, index, removed_ids)
+        released = Accountant(state).select_released_exports(exports)
+        removed_ids = {x.export_id for x in exports} - {x.export_id for x in released}
+        withdrawn_ids = _select_withdrawn_ids(all_exports, request) - removed_ids
+        remaining = [export for export in all_exports if export.export_id not in removed_ids]
+        withdrawn = [export for export in remaining if export.export_id in withdrawn_ids]
+        withdrawn_batch_ids = {x.batch_id for x in withdrawn} - {
+            x.batch_id for x in remaining if not (x.is_withdrawn or x.export_id in withdrawn_ids)
+        }
+        reporter = DelistingReporter(store, index.metadata["label"], withdrawn)
+        removal = ExportRemoval(state, [x for x in exports if x.export_id in removed_ids])
+        removal.remove_rows(index)
         if not is_dry_run:
-            with commit_index(store, index, "update" if all_batches else "append"):
-                delete_batches(state, removed_ids)
-                _mark_batches(
-                    state, index, {x.batch_id for x in batches} - removed_ids, withdrawn_ids
-                )
+            with commit_index(store, index, "update" if all_exports else "append"):
+                removal.delete_documents()
+                _mark_exports(state, index, released, withdrawn_ids)
                 with state.edit_settings() as settings:
                     settings.is_erasure_pending = True
                     settings.erased_batch_ids |= removed_ids
                     # An `erasure_count` would keep an empty node from adding `initial_data_file`.
-                    settings.decision_count += not all_batches
+                    settings.decision_count += not all_exports
     remaining_count, delisting = int(index.is_stored.sum()), reporter.build_report()
     return ErasureReport(
         erased_count=record_count - remaining_count,
         unmatched_count=unmatched_count,
         remaining_count=remaining_count,
         similar_count=len(similar_rows),
-        similar_records=_list_similar_records(index, all_batches, similar_rows),
+        similar_records=_list_similar_records(index, all_exports, similar_rows),
         ended_segments=delisting.ended_segments,
         delisted_count=delisting.delisted_count,
         relistable_count=delisting.relistable_count,
         warnings=(
             *delisting.warnings,
-            *_list_warnings(index, request, withdrawn_ids, len(similar_rows)),
+            *_list_warnings(index, request, withdrawn_batch_ids, len(similar_rows)),
         ),
     )
 
 
 def _list_similar_records(
-    index: RecordIndex, batches: list[Batch], rows: IntArray
+    index: RecordIndex, exports: list[Export], rows: IntArray
 ) -> tuple[SimilarRecord, ...]:
     rows = rows[:_MAX_LISTED_RECORD_COUNT]
     references = map(format_reference, index.identities["record"][rows].tolist())
-    return tuple(map(SimilarRecord, references, describe_rows(index, batches, rows)))
+    return tuple(map(SimilarRecord, references, describe_rows(index, exports, rows)))
 
 
 def _build_unmatched_error(
@@ -207,8 +211,8 @@ class _Selection:
         self._has_other_spelling = np.zeros(len(index.metadata), bool)
         self.unmatched_count = 0
 
-    def add_request(self, request: ErasureRequest, batches: list[Batch]) -> None:
-        """Select the records of `request` and of its existing `batches`, and block its patients."""
+    def add_request(self, request: ErasureRequest, exports: list[Export]) -> None:
+        """Select the records of `request` and of its existing `exports`, and block its patients."""
         index = self._index
         patient_keys = self._find_named_keys("patient_id", request.patient_ids)
         index.erased_patients = np.union1d(index.erased_patients, patient_keys)
@@ -218,7 +222,7 @@ class _Selection:
             row_keys[find_members(index.metadata["patient"], patient_keys)],
             self._find_named_keys("record_id", request.record_ids),
             *(self._read_named_keys(source) for source in request.sources),
-            *(row_keys[batch.row_range] for batch in batches),
+            *(row_keys[export.row_range] for export in exports),
         ]
         self._record_keys = np.setdiff1d(np.concatenate(keys), np.zeros(1, np.uint64))
 
@@ -363,23 +367,31 @@ def _find_ambiguous_rows(match: FileMatch, known: Entries) -> BoolArray:
     return is_ambiguous & (index.find_rows(keys) >= 0)
 
 
-def _select_withdrawn_ids(batches: list[Batch], request: ErasureRequest) -> set[int]:
-    """Return the batches to withdraw. Unless it is requested, no other batch loses evidence."""
-    batch_ids = {batch.batch_id for batch in batches if not batch.is_withdrawn}
-    if all(batch.is_erased or batch.batch_id in request.batch_ids for batch in batches):
-        return batch_ids
-    return batch_ids.intersection(request.batch_ids) if request.withdraws_evidence else set()
+def _select_withdrawn_ids(exports: list[Export], request: ErasureRequest) -> set[int]:
+    """Return the exports to withdraw. Unless it is requested, no other export loses evidence."""
+    export_ids = {export.export_id for export in exports if not export.is_withdrawn}
+    if all(export.is_erased or export.export_id in request.batch_ids for export in exports):
+        return export_ids
+    return export_ids.intersection(request.batch_ids) if request.withdraws_evidence else set()
 
 
-def _mark_batches(
-    state: SellerState, index: RecordIndex, erased_ids: set[int], withdrawn_ids: set[int]
+def _mark_exports(
+    state: SellerState, index: RecordIndex, erased: list[Export], withdrawn_ids: set[int]
 ) -> None:
-    erased = [batch for batch in map(state.get_batch, erased_ids) if not batch.is_erased]
-    for batch in erased:
-        batch.is_erased = True
+    """Mark the `erased` exports, and each batch that has no other."""
+    erased = [export for export in erased if not export.is_erased]
+    sequence_number = Accountant(state).get_checkpoint().manifest_sequence
+    for export in erased:
+        export.erasure_sequence_number = sequence_number
+        state.put_document(export, export.export_id)
+    changed_ids = {export.batch_id for export in erased}
+    remaining_ids = {export.batch_id for export in state.get_all(Export) if not export.is_erased}
+    erased_batches = list(map(state.get_batch, changed_ids - remaining_ids))
+    for batch in erased_batches:
+        batch.is_erased, batch.size_test_noise = True, None
         state.put_document(batch, batch.batch_id)
-    withdraw_batches(state, withdrawn_ids)
-    count_returned_units(state, index.metadata, erased)
+    withdraw_exports(state, withdrawn_ids)
+    count_returned_units(state, index.metadata, erased_batches)
 
 
 def _list_warnings(

@@ -13,7 +13,7 @@ from lattice_exchange.seller.records.changes.new_features import (
     adopt_identities,
     build_report_fields,
     match_new_features,
-    measure_batches,
+    measure_exports,
     require_recognizable_erasures,
 )
 from lattice_exchange.seller.records.matching import FileMatch, build_refusal
@@ -70,16 +70,14 @@ def replace_features(
         rows = match.row_indices[is_replaced]
         if len(rows):
             require_recognizable_erasures(index, match, options)
-        batches = [] if options.clips_extreme_rows else measure_batches(match, source, is_replaced)
+        exports = [] if options.clips_extreme_rows else measure_exports(match, source, is_replaced)
         reporter = DelistingReporter(store, index.metadata["label"])
         ended_numbers = _select_ended_segments(reporter, rows, withdraws_evidence)
         if len(rows) and not is_dry_run:
             _stage_features(match, source, is_replaced)
             with commit_index(store, index, "update", is_correction=True):
-                for measured in batches:
-                    batch = state.get_batch(measured.batch_id)
-                    batch.magnitude, batch.mean_excess = measured.magnitude, measured.mean_excess
-                    state.put_document(batch, batch.batch_id)
+                for export in exports:
+                    state.put_document(export, export.export_id)
                 for number in ended_numbers:
                     end_segment(state, number)
     return ReplacementReport(

@@ -1,4 +1,4 @@
-"""Appends the new records of a file as one batch. It changes no stored record."""
+"""Appends the new records of a file as an export of the open batch. It changes no stored record."""
 
 from dataclasses import dataclass, field
 from functools import partial
@@ -8,6 +8,7 @@ import numpy as np
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
 from lattice_exchange.datasets.table import build_file_error
+from lattice_exchange.privacy.size_test import draw_size_test_noise
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import MAX_BATCH_COUNT
@@ -28,7 +29,16 @@ from lattice_exchange.seller.records.source_file import (
 )
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, LostSpending, generate_batch_id
+from lattice_exchange.seller.state.documents import (
+    Batch,
+    Export,
+    LostSpending,
+    SizeTestNoise,
+    SketchSelection,
+    generate_batch_id,
+)
+from lattice_exchange.seller.state.segments import close_open_batch
+from lattice_exchange.seller.state.sketch_costs import compute_unit_limits
 
 MAX_RECORDS_PER_PATIENT = 8
 
@@ -74,8 +84,8 @@ class FileReport(msgspec.Struct):
         duplicate_count: Repetitions of an earlier row of the file.
         erased_count: Rows of erased records or patients.
         class_counts: New records by class name.
-        batch_id: None in a dry run.
-        inherits_spending: Whether the batch starts with the spending of batches that were lost.
+        batch_id: The `export_id`. None in a dry run.
+        inherits_spending: Whether the export starts with the spending of batches that were lost.
     """
 
     row_count: int
@@ -104,28 +114,75 @@ def ingest_file(
         earlier_scalings = index.token_scalings[: None if index.is_stored.any() else 0]
         records = read_records(source, store, index)
         match = FileMatch(store, index, records, uses_feature_hashes=options.uses_feature_hashes)
-        batch = _create_batch(match, source, options)
+        export = _create_export(match, source)
+        batch = _select_batch(state, export, _select_patient_limit(match, options), options)
         _require_declared_identities(match, source, options)
         copies = find_rounded_copies(match, match.is_new & match.has_record_id)
         read_ids = partial(source.read_ids, store.schema)
         similarity.require_no_conflicts(match, [copies], options.similarity, read_ids)
         report = _build_report(match, options)
         if not options.clips_extreme_rows:
-            report.warnings += _check_row_sizes(match, source, batch, earlier_scalings)
-        _validate_size(match, report)
-        report.warnings += _append_entries(match, batch)
+            report.warnings += _check_row_sizes(match, source, export, earlier_scalings)
+        _validate_size(match, report, batch)
+        report.warnings += _append_entries(match, export)
         if not is_dry_run:
-            row_indices = batch.start_index + np.cumsum(match.is_new) - 1
+            row_indices = export.start_index + np.cumsum(match.is_new) - 1
             write_file_rows(store, source, records, match.is_new, row_indices)
             with commit_index(store, index, "append"):
-                state.put_document(batch, batch.batch_id)
-                if not options.is_never_released:
-                    Accountant(state).inherit_lost_spending(batch.batch_id)
-            report.batch_id = batch.batch_id
+                _store_export(state, export, batch, options)
+            report.batch_id = export.export_id
     return report
 
 
-def _create_batch(match: FileMatch, source: SourceFile, options: IngestionOptions) -> Batch:
+def _create_export(match: FileMatch, source: SourceFile) -> Export:
+    last = match.store.state.find_last(Export)
+    export_id = generate_batch_id(last.export_id if last else 0)
+    start_index, record_count = len(match.index.metadata), int(match.is_new.sum())
+    return Export(
+        export_id=export_id,
+        batch_id=export_id,
+        checkpoint_id=export_id,
+        source=source.path.name,
+        start_index=start_index,
+        stop_index=start_index + record_count,
+        record_count=record_count,
+    )
+
+
+def _select_batch(
+    state: SellerState, export: Export, patient_limit: int | None, options: IngestionOptions
+) -> Batch:
+    """Return the open batch if `export` can join it, or else a new one. Set `export.batch_id`."""
+    if (batch := state.find_last(Batch)) and batch.is_open:
+        inherits = not options.is_never_released and state.get_document(LostSpending) is not None
+        has_inherited = batch.batch_id in Accountant(state).list_successor_ids()
+        if inherits == has_inherited and patient_limit in (None, batch.max_records_per_patient):
+            export.batch_id = batch.batch_id
+            return batch
+    batch = Batch(export.batch_id, export.start_index, export.start_index, 0, patient_limit)
+    unit_limit = compute_unit_limits([*state.get_all(Batch), batch])[batch.batch_id]
+    batch.size_test_noise = SizeTestNoise(draw_size_test_noise(unit_limit))
+    return batch
+
+
+def _store_export(
+    state: SellerState, export: Export, batch: Batch, options: IngestionOptions
+) -> None:
+    is_new_batch = batch.batch_id == export.export_id
+    if is_new_batch:
+        close_open_batch(state)
+    elif not (batch := state.get_batch(batch.batch_id)).is_open:
+        raise LatticeError(ErrorCode.UNAVAILABLE, "the open batch was closed meanwhile; retry")
+    batch.stop_index = export.stop_index
+    state.put_document(batch, batch.batch_id)
+    state.put_document(export, export.export_id)
+    state.delete_document(SketchSelection, batch.batch_id)
+    if is_new_batch and not options.is_never_released:
+        Accountant(state).inherit_lost_spending(batch.batch_id)
+
+
+def _select_patient_limit(match: FileMatch, options: IngestionOptions) -> int | None:
+    """Return the file's `max_records_per_patient`, or None if it has no patients."""
     batches, has_patients = match.store.state.get_all(Batch), match.patient_keys.any()
     limits = [batch.max_records_per_patient for batch in batches if not batch.is_withdrawn]
     latest_limit = next(filter(None, reversed(limits)), None)
@@ -142,15 +199,7 @@ def _create_batch(match: FileMatch, source: SourceFile, options: IngestionOption
             "--without-patients if each record is the only one of its patient"
         )
     limit = options.max_records_per_patient or latest_limit or DEFAULT_MAX_RECORDS_PER_PATIENT
-    start_index, record_count = len(match.index.metadata), int(match.is_new.sum())
-    return Batch(
-        batch_id=generate_batch_id(max((batch.batch_id for batch in batches), default=0)),
-        source=source.path.name,
-        start_index=start_index,
-        stop_index=start_index + record_count,
-        record_count=record_count,
-        max_records_per_patient=limit if has_patients else None,
-    )
+    return limit if has_patients else None
 
 
 def _require_declared_identities(
@@ -211,20 +260,20 @@ def _build_report(match: FileMatch, options: IngestionOptions) -> FileReport:
 
 
 def _check_row_sizes(
-    match: FileMatch, source: SourceFile, batch: Batch, earlier_scalings: FloatArray
+    match: FileMatch, source: SourceFile, export: Export, earlier_scalings: FloatArray
 ) -> list[str]:
-    """Refuse new extreme rows, measure `batch`, and return a warning if stored rows are extreme."""
-    schema, batches = match.store.schema, match.store.state.get_all(Batch)
+    """Refuse new extreme rows, measure `export`, and return a warning about stored ones."""
+    schema, exports = match.store.schema, match.store.state.get_all(Export)
     sizes = measure_row_sizes(source, schema, match.records, earlier_scalings)
-    extreme_rows.require_ordinary_rows(sizes.distances, match.is_new, batches)
-    if batch.record_count:
-        extreme_rows.record_batch_scale(batch, sizes, match.is_new)
-    row_count = int(match.index.is_stored.sum()) + batch.record_count
-    for extreme in extreme_rows.find_extreme_batches(
-        batches, batch.magnitude, schema.transform, row_count
+    extreme_rows.require_ordinary_rows(sizes.distances, match.is_new, exports)
+    if export.record_count:
+        extreme_rows.record_export_scale(export, sizes, match.is_new)
+    row_count = int(match.index.is_stored.sum()) + export.record_count
+    for extreme in extreme_rows.find_extreme_exports(
+        exports, export.magnitude, schema.transform, row_count
     ):
         raise build_file_error(
-            f"batch {extreme.batch_id} ({extreme.source}) has a far larger scale than this file "
+            f"batch {extreme.export_id} ({extreme.source}) has a far larger scale than this file "
             "and the reference set, as from another preprocessing. Quotes cannot predict training "
             "on both: first run `replace-features` or `discard-batch` for that batch, or pass "
             "--clip-extreme-rows to list all rows scaled down"
@@ -234,16 +283,17 @@ def _check_row_sizes(
     return []
 
 
-def _validate_size(match: FileMatch, report: FileReport) -> None:
+def _validate_size(match: FileMatch, report: FileReport, batch: Batch) -> None:
     if not report.record_count:
         raise LatticeError(
             ErrorCode.EMPTY_DATASET,
             f"the file adds nothing: {report.known_count} rows are in earlier batches, and "
             f"{report.erased_count} were erased" + "".join(f". {x}" for x in report.warnings),
         )
+    batch_ids = Accountant(match.store.state).list_used_batch_ids() | {batch.batch_id}
     for name, count, limit in (
         ("records", int(match.index.is_stored.sum()) + report.record_count, MAX_ROW_COUNT),
-        ("batches", len(Accountant(match.store.state).list_used_batch_ids()) + 1, MAX_BATCH_COUNT),
+        ("batches", len(batch_ids), MAX_BATCH_COUNT),
     ):
         if count > limit:
             raise LatticeError(
@@ -252,12 +302,12 @@ def _validate_size(match: FileMatch, report: FileReport) -> None:
             )
 
 
-def _append_entries(match: FileMatch, batch: Batch) -> list[str]:
+def _append_entries(match: FileMatch, export: Export) -> list[str]:
     """Add the new records to the index, each on its patient's budget, and return any warning."""
     index, records, is_new = match.index, match.records, match.is_new
-    metadata = np.zeros(batch.record_count, METADATA_DTYPE)
+    metadata = np.zeros(export.record_count, METADATA_DTYPE)
     metadata["label"], metadata["patient"] = records.labels[is_new], match.patient_keys[is_new]
-    metadata["budget_batch_id"] = batch.batch_id
+    metadata["budget_batch_id"] = export.batch_id
     first_rows = find_first_indices(metadata["patient"], index.metadata["patient"])
     is_returning = (first_rows >= 0) & (metadata["patient"] != NO_PATIENT)
     budget_ids = index.metadata["budget_batch_id"][first_rows[is_returning]]

@@ -17,7 +17,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.source_file import SourceFile, measure_row_sizes, read_records
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import Export
 
 
 @dataclass(frozen=True)
@@ -98,21 +98,22 @@ def adopt_identities(match: FileMatch, is_replaced: BoolArray) -> None:
         index.identities[name][rows] = identities[name][is_replaced]
 
 
-def measure_batches(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Batch]:
-    """Refuse extreme rows. Return the batches that the file holds whole, with their new scale."""
+def measure_exports(match: FileMatch, source: SourceFile, is_replaced: BoolArray) -> list[Export]:
+    """Refuse extreme rows. Return the exports that the file holds whole, with their new scale."""
     sizes = measure_row_sizes(
         source, match.store.schema, match.records, match.index.token_scalings[:0]
     )
-    measured, others = [], []
-    for batch in match.store.state.get_all(Batch):
-        is_member = (batch.start_index <= match.row_indices) & (
-            match.row_indices < batch.stop_index
-        )
-        if 0 < (is_member & match.is_stored).sum() == batch.record_count:
-            extreme_rows.record_batch_scale(batch, sizes, is_member)
-            measured.append(batch)
+    measured, others, order = [], [], np.argsort(match.row_indices)
+    sorted_indices = match.row_indices[order]
+    for export in match.store.state.get_all(Export):
+        members = order[
+            slice(*sorted_indices.searchsorted([export.start_index, export.stop_index]))
+        ]
+        if 0 < match.is_stored[members].sum() == export.record_count:
+            extreme_rows.record_export_scale(export, sizes, members)
+            measured.append(export)
         else:
-            others.append(batch)
+            others.append(export)
     extreme_rows.require_ordinary_rows(sizes.distances, is_replaced, others)
     return measured
 

@@ -18,7 +18,7 @@ from lattice_exchange.seller.records.changes.new_features import (
     adopt_identities,
     build_report_fields,
     match_new_features,
-    measure_batches,
+    measure_exports,
     require_recognizable_erasures,
 )
 from lattice_exchange.seller.records.identifiers import describe_rows
@@ -32,7 +32,7 @@ from lattice_exchange.seller.records.source_file import (
 )
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, CountedRows, CountRelease
+from lattice_exchange.seller.state.documents import LIVE_STATES, CountedRows, CountRelease, Export
 
 
 class SchemaChangeReport(FeatureReport, frozen=True):
@@ -80,7 +80,7 @@ def change_schema(
         rows = np.flatnonzero(index.is_stored)
         measured = []
         if match and source and not options.clips_extreme_rows:
-            measured = measure_batches(match, source, match.is_stored)
+            measured = measure_exports(match, source, match.is_stored)
         delisting = _predict_delisting(old_store)
         if delisting.relistable_count < delisting.delisted_count and not allows_partial:
             raise build_refusal(
@@ -136,7 +136,7 @@ def _match_file(
         match = match_new_features(store, index, source)
         is_missing[match.row_indices[match.is_stored]] = False
     if len(missing_rows := np.flatnonzero(is_missing)):
-        (first,) = describe_rows(index, store.state.get_all(Batch), missing_rows[:1])
+        (first,) = describe_rows(index, store.state.get_all(Export), missing_rows[:1])
         is_unnamed = index.find_unnamed_records(index.identities["record"][missing_rows])
         action = "Run `assign-ids` first" if is_unnamed.any() else "Add their rows, or `erase` them"
         raise build_refusal(
@@ -168,14 +168,14 @@ def _predict_delisting(old_store: RecordStore) -> Delisting:
     return reporter.build_report()
 
 
-def _commit_schema(state: SellerState, welcome: Welcome, measured_batches: list[Batch]) -> None:
+def _commit_schema(state: SellerState, welcome: Welcome, measured: list[Export]) -> None:
     for segment in state.list_segments(*LIVE_STATES):
         segments.end_segment(state, segment.sequence_number)
     segments.withdraw_listing(state)
-    scales = {x.batch_id: (x.magnitude, x.mean_excess) for x in measured_batches}
-    for batch in state.get_all(Batch):
-        batch.magnitude, batch.mean_excess = scales.get(batch.batch_id, (0.0, 0.0))
-        state.put_document(batch, batch.batch_id)
+    scales = {x.export_id: (x.magnitude, x.mean_excess) for x in measured}
+    for export in state.get_all(Export):
+        export.magnitude, export.mean_excess = scales.get(export.export_id, (0.0, 0.0))
+        state.put_document(export, export.export_id)
     if state.get_document(CountRelease) is not None:  # Both are indexed by the old classes.
         state.put_document(CountRelease())
         state.delete_document(CountedRows, "")

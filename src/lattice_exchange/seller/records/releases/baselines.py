@@ -44,7 +44,7 @@ def record_row_changes(
     for session in sessions:
         is_new = session.next_round_index and session.request.pilot_id not in known_ids
         if is_new and (is_correction or has_patients or _has_unsketched_rows(session)):
-            groups[session.batch_ids, session.later_batch_ids].append(session)
+            groups[session.batch_ids, session.later_batch_ids, session.stop_index].append(session)
     unpaid_count = len(groups) + sum(baseline.threshold_noise is None for baseline in baselines)
     baselines += [_create_baseline(store, old, group, unpaid_count) for group in groups.values()]
     old_labels, labels = old["label"][: len(new)], new["label"].copy()
@@ -94,6 +94,7 @@ def _create_baseline(
         later_batch_ids=first.later_batch_ids,
         paying_ids=paying_ids,
         noise_scale=noise_scale,
+        stop_index=first.stop_index,
     )
     is_read = _select_rows(state, baseline, metadata) & (metadata["label"] != NO_LABEL)
     entries = metadata[is_read & np.isin(metadata["budget_batch_id"], baseline.paying_ids)]
@@ -129,7 +130,7 @@ def _select_rows(state: SellerState, baseline: TrainingBaseline, metadata: Entri
     is_selected = np.zeros(len(metadata), bool)
     for batch in state.get_all(Batch):
         if batch.batch_id in baseline.batch_ids or batch.batch_id in baseline.later_batch_ids:
-            is_selected[batch.row_range] = True
+            is_selected[: baseline.stop_index][batch.row_range] = True
     return is_selected
 
 

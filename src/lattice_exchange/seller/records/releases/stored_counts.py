@@ -42,7 +42,7 @@ def update_stored_counts(store: RecordStore) -> None:
         is_sent = state.get_listing().published.stored_counts == previous.counts
         counts = previous.counts if is_sent else None
         if paying_ids:
-            labels = store.select_labels(inputs.source_batch_ids, paying_ids)
+            labels = store.select_labels(inputs.source_batch_ids, paying_ids, inputs.stop_index)
             counts = _refresh_counts(store, labels, paying_ids, rho, counts)
         state.put_document(CountRelease(inputs, counts))
 
@@ -75,7 +75,10 @@ def _refresh_counts(
     ):
         was_counted = np.unpackbits(np.frombuffer(previous.packed_mask, "u1"), count=len(labels))
         change = measure_change(units, labels, was_counted.astype(bool), is_counted)
-        if not ChangeTest(previous.rho).has_changed(change, previous.threshold_noise):
+        previous.test_count += 1
+        test = ChangeTest(previous.rho)
+        if not test.has_changed(change, previous.threshold_noise, previous.test_count):
+            state.put_document(previous)
             return sent_counts
     costs = dict.fromkeys(paying_ids, compute_gaussian_curve(rho))
     Accountant(state).charge_batches(costs, "training")

@@ -32,7 +32,7 @@ class TableSampler:
 
     Args:
         max_row_count: Limits the rows of all units together, but each unit has at least one.
-        later_batch_ids: See `TrainingSession`.
+        later_batch_ids: See `TrainingSession`, also for `stop_index`.
     """
 
     def __init__(
@@ -42,17 +42,20 @@ class TableSampler:
         input_map: InputMap,
         max_row_count: float,
         later_batch_ids: Sequence[int] = (),
+        stop_index: int | None = None,
     ) -> None:
         residual_width = store.schema.transform.residual_width if input_map.residual_scale else 0
         self._input_map = input_map
         self._rows = store.map_rows()
         self._residuals = store.map_full_width_rows()[:, :residual_width]
         self._labels = store.select_labels(
-            (*release.batch_ids, *later_batch_ids), release.batch_ids
+            (*release.batch_ids, *later_batch_ids), release.batch_ids, stop_index
         )
         self._row_weights = _build_row_weights(release, store)
         row_indices = np.flatnonzero(self._labels != NO_LABEL).astype(np.int32)
-        margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(release.batch_ids))
+        sizes = (store.state.get_batch(key).noisy_size for key in release.batch_ids)
+        draw_count = sum(size.draw_count if size else 1 for size in sizes)
+        margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * draw_count)
         self.padded_unit_count = math.ceil(margin) + _bound_unit_count(
             release, store, later_batch_ids
         )
@@ -105,7 +108,8 @@ def _bound_unit_count(release: _Release, store: RecordStore, later_batch_ids: Se
     if not any(batch.is_erased for batch in batches):
         return release.unit_count
     sizes = (batch.noisy_size for batch in batches if not batch.is_erased)
-    later_sizes = (store.state.get_batch(key).noisy_size for key in later_batch_ids)
+    later_batches = map(store.state.get_batch, later_batch_ids)
+    later_sizes = (batch.noisy_size for batch in later_batches if batch.is_committed)
     later_count = sum(max(size.unit_count, 0) for size in later_sizes if size)
     return max(release.unit_count, sum(size.record_count for size in sizes if size)) + later_count
 

@@ -68,7 +68,12 @@ class Trainer:
         samples_per_unit = settings.steps_per_round * settings.sampling_rate
         max_row_count = MAX_ROUND_WORK / (samples_per_unit * self._architecture.parameter_count)
         self._sampler = TableSampler(
-            session, store, self._input_map, max_row_count, session.later_batch_ids
+            session,
+            store,
+            self._input_map,
+            max_row_count,
+            session.later_batch_ids,
+            session.stop_index,
         )
 
     def run_round(self, request: TrainingRound) -> bytes:
