@@ -367,7 +367,7 @@ def test_update_that_an_older_exchange_rejects_is_sent_again(node, gateway, comm
     with node.open_clinic() as clinic:
         erase_selection(clinic.state, [7])
         problem = wait_until(lambda: clinic.get_status().enrollment_problem, "it is rejected")
-        assert "older release" in problem
+        assert "ask the operator" in problem
         assert clinic.get_status().is_erasure_pending
         assert gateway.audit_possession() == RefusalCode.SUPERSEDED
 
