@@ -1,5 +1,7 @@
 """The cheapest mix that meets a buyer's requirements, and the best score at each price."""
 
+import heapq
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
@@ -10,6 +12,7 @@ from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.candidate_mixes import (
     CandidateMix,
     CandidateMixes,
+    PricedMix,
     estimate_mix_bias,
 )
 from lattice_exchange.valuation.pricing.min_prices import apply_min_prices
@@ -31,7 +34,7 @@ from lattice_exchange.valuation.valuator import Valuator
 class _Selection:
     """The mix that is sold, if any, and the sellers that declined an earlier choice."""
 
-    mix: CandidateMix | None
+    offer: PricedMix | None
     declined_ids: tuple[str, ...] = ()
 
 
@@ -52,7 +55,7 @@ class TargetSearch:
         self._budget_cents = (
             MAX_AMOUNT_CENTS if request.budget_cents is None else request.budget_cents
         )
-        self._selected_mixes: dict[tuple[ValuationLine, ...], CandidateMix] = {}
+        self._selected_mixes: dict[tuple[ValuationLine, ...], PricedMix] = {}
 
     def value_requirements(self, requirements: Requirements) -> Valuation:
         """Value the cheapest mix that meets `requirements`, or the best if they have no target."""
@@ -66,7 +69,7 @@ class TargetSearch:
         else:
             selection = self._select_mix(requirements, self._budget_cents)
             valuation = self._describe_selection(selection)
-            if selection.mix is None:
+            if selection.offer is None:
                 valuation = self._explain_no_sale(valuation, requirements)
         return replace(
             valuation, unchecked_classes=unchecked_classes, unchecked_groups=unchecked_groups
@@ -77,24 +80,24 @@ class TargetSearch:
 
         Each is the result of its own score as the target, with or without its price as the budget.
         """
-        scores = {mix.figures.score for mix in self._list_mixes(self._request)}
-        mixes = []
+        scores = {mix.score for mix in self._list_mixes(self._request, requirements)}
+        offers = []
         while scores:
             scores.remove(score := min(scores))
             target = replace(requirements, target_score=score)
-            if (mix := self._select_mix(target, self._budget_cents).mix) is None:
+            if (offer := self._select_mix(target, self._budget_cents).offer) is None:
                 continue
-            if mix.figures.score > score:
-                scores.add(mix.figures.score)
-            elif (x := self._select_mix(target, mix.price_cents).mix) and x.lines == mix.lines:
-                mixes.append(mix)
+            if offer.mix.score > score:
+                scores.add(offer.mix.score)
+            elif (
+                x := self._select_mix(target, offer.price_cents).offer
+            ) and x.lines == offer.lines:
+                offers.append(offer)
         points: list[PricePoint] = []
-        for mix in reversed(mixes):
-            if not points or mix.price_cents < points[-1].price_cents:
-                list_cents = sum(line.list_cents for line in mix.lines)
-                points.append(
-                    PricePoint(mix.price_cents, mix.figures.score, sorted(mix.shares), list_cents)
-                )
+        for mix, lines, price_cents in reversed(offers):
+            if not points or price_cents < points[-1].price_cents:
+                list_cents = sum(line.list_cents for line in lines)
+                points.append(PricePoint(price_cents, mix.score, sorted(mix.shares), list_cents))
         return points[::-1]
 
     def describe_task(self) -> Valuation:
@@ -114,9 +117,19 @@ class TargetSearch:
             score=add_gain(round_baseline_score(task.baseline_score), free.gain)
         )
 
-    def _list_mixes(self, request: ValuationRequest) -> list[CandidateMix]:
-        max_seller_count = request.max_seller_count or MAX_MIX_SIZE
-        return self._candidates.list_mixes(request.seller_ids, max_seller_count)
+    def _list_mixes(
+        self, request: ValuationRequest, requirements: Requirements = NO_REQUIREMENTS
+    ) -> list[CandidateMix]:
+        """Return the mixes within the limits of `request` that meet `requirements`."""
+        candidates, max_seller_count = self._candidates, request.max_seller_count or MAX_MIX_SIZE
+        mixes = candidates.list_mixes(
+            request.seller_ids, max_seller_count, has_min_gains=requirements.has_min_gains
+        )
+        return [mix for mix in mixes if candidates.meets_requirements(mix, requirements)]
+
+    def _has_offer(self, requirements: Requirements) -> bool:
+        mixes = self._list_mixes(self._request, requirements)
+        return self._candidates.select_best(mixes, math.inf) is not None
 
     def _select_mix(self, requirements: Requirements, budget_cents: int) -> _Selection:
         seller_ids = tuple(sorted(self._candidates.seller_ids))
@@ -128,33 +141,32 @@ class TargetSearch:
 
     def _select_lines(self, requirements: Requirements, request: ValuationRequest) -> Valuation:
         """Return only what `apply_min_prices` reads. It names a seller to get its price alone."""
-        mixes = self._list_mixes(request)
-        if (budget_cents := request.budget_cents) is not None:
-            mixes = [mix for mix in mixes if mix.price_cents <= budget_cents]
-            mixes = [mix for mix in mixes if requirements.are_met_by(mix.figures)]
-
-        def get_sort_key(mix: CandidateMix) -> tuple[int, float, int, int]:
-            first_key = 0 if requirements.target_score is None else mix.price_cents
-            return first_key, *mix.get_sort_key()
-
+        if (budget_cents := request.budget_cents) is None:
+            best = self._candidates.select_best(self._list_mixes(request), math.inf)
+        elif requirements.target_score is None:
+            best = self._candidates.select_best(
+                self._list_mixes(request, requirements), budget_cents
+            )
+        else:
+            mixes = self._list_mixes(request, requirements)
+            best = next(self._candidates.iterate_cheapest(mixes, budget_cents), None)
         lines: tuple[ValuationLine, ...] = ()
-        if best := min(mixes, key=get_sort_key, default=None):
+        if best:
             lines, self._selected_mixes[best.lines] = best.lines, best
         list_cents, free = sum(line.list_cents for line in lines), self._builder.free_alternative
         return Valuation(0.0, 0.0, free, lines=lines, list_price_cents=list_cents)
 
     def _describe_selection(self, selection: _Selection) -> Valuation:
         reasons = dict.fromkeys(selection.declined_ids, "below_min_price")
-        result = SearchResult({}, 0, 0.0, reasons)
-        if mix := selection.mix:
-            row_weights = self._builder.session.task.scorer.row_weights
-            bias = estimate_mix_bias(mix, self._list_mixes(self._request), row_weights)
-            result = SearchResult(mix.shares, mix.price_cents, bias, reasons)
+        result = SearchResult({}, 0.0, reasons)
+        if offer := selection.offer:
+            bias = estimate_mix_bias(offer.mix, self._list_mixes(self._request))
+            result = SearchResult(offer.mix.shares, bias, reasons)
         return self._valuator.describe_search(self._builder, self._request, result)
 
     def _explain_no_sale(self, valuation: Valuation, requirements: Requirements) -> Valuation:
         """Name the first cause of: the budget, minimum prices, the minimum gains, the target."""
-        if not (mixes := self._list_mixes(self._request)):
+        if not self._has_offer(NO_REQUIREMENTS):
             return valuation
         points = self.list_price_points(requirements)
         cheapest_cents = self._find_cheapest_price(requirements)
@@ -162,9 +174,9 @@ class TargetSearch:
         reason: NoSaleReason = "target_unreachable"
         if cheapest_cents is not None:
             reason = "over_budget"
-        elif any(requirements.are_met_by(mix.figures) for mix in mixes):
+        elif self._has_offer(requirements):
             reason = "below_min_price"
-        elif not any(min_gains.are_met_by(mix.figures) for mix in mixes):
+        elif not self._has_offer(min_gains):
             reason, points = "min_gain_unreachable", self.list_price_points()
         return replace(
             valuation,
@@ -175,10 +187,10 @@ class TargetSearch:
 
     def _find_cheapest_price(self, requirements: Requirements) -> int | None:
         """Return the least price above the budget that, as the budget, gives a sale."""
-        mixes = [
-            *self._list_mixes(self._request),
-            self._select_mix(requirements, MAX_AMOUNT_CENTS).mix,
-        ]
-        prices = {x.price_cents for x in mixes if x and requirements.are_met_by(x.figures)}
-        excess_prices = sorted(price for price in prices if price > self._budget_cents)
-        return next((x for x in excess_prices if self._select_mix(requirements, x).mix), None)
+        unlimited = self._select_mix(requirements, MAX_AMOUNT_CENTS).offer
+        offers = self._candidates.iterate_cheapest(self._list_mixes(self._request, requirements))
+        prices = heapq.merge(
+            (offer.price_cents for offer in offers), [unlimited.price_cents] if unlimited else []
+        )
+        excess_prices = (price for price in prices if price > self._budget_cents)
+        return next((x for x in excess_prices if self._select_mix(requirements, x).offer), None)

@@ -16,17 +16,9 @@ from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.candidate_mixes import (
-    CandidateMix,
-    CandidateMixes,
-    can_enumerate_mixes,
-    estimate_mix_bias,
-    shortlist_sellers,
-)
-from lattice_exchange.valuation.pricing.candidates import (
-    MAX_ENUMERATED_SELLER_COUNT,
-    iterate_candidates,
-)
+from lattice_exchange.valuation.pricing.budget_search import search_within_budget
+from lattice_exchange.valuation.pricing.candidate_mixes import CandidateMixes
+from lattice_exchange.valuation.pricing.candidates import Candidates, select_candidates
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_intervals
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import (
@@ -35,14 +27,12 @@ from lattice_exchange.valuation.pricing.prices import (
     round_figure,
 )
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect
-from lattice_exchange.valuation.pricing.search import SearchResult, search_mixes
+from lattice_exchange.valuation.pricing.search import SearchResult, search_best_mix
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 ESTIMATOR_VERSION = load_constants().estimator_version
-# Validation rows times classes. At this size, the curve of 24 sellers takes about 10 CPU seconds.
-_MAX_CURVE_LOGIT_COUNT = 200_000
 
 
 class Valuator:
@@ -96,10 +86,10 @@ class Valuator:
         ]
 
     def prepare_sellers(self, market: Market, seller_ids: Sequence[str]) -> None:
-        """Cache the solo test of each of `seller_ids`, and the fusion's terms if it passes."""
-        builder = OfferBuilder(self.session, market, Tariff())
-        for profile in filter(builder.passes_solo_test, _get_profiles(market, seller_ids)):
+        """Cache the fusion's terms and the teacher's predictions of each of `seller_ids`."""
+        for profile in _get_profiles(market, seller_ids):
             self.session.fusion.get_terms(profile)
+            self.session.get_teacher_gain(profile)
 
     def compute_distances(self, market: Market, seller_ids: Sequence[str]) -> list[float]:
         """Return each seller's distance to the validation set, rounded for release."""
@@ -122,61 +112,26 @@ class Valuator:
         return _add_omissions(valuation, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
-        result = self._search_pages(builder, request)
-        if request.budget_cents is not None and self._can_price_curve(builder, request):
-            result = self._maximize_delivered_score(builder, request, request.budget_cents, result)
+        candidates, limit = _select_candidates(builder, request), _get_seller_limit(request)
+        if request.budget_cents is None:
+            result = search_best_mix(builder, candidates, limit)
+        else:
+            result = search_within_budget(
+                builder, self.breakdown, candidates, limit, request.budget_cents
+            )
         return self.describe_search(builder, request, result)
-
-    def _can_price_curve(self, builder: OfferBuilder, request: ValuationRequest) -> bool:
-        """Return whether the curve's mixes can be priced well within a request's timeout."""
-        return (
-            builder.free_fusion.logits.size <= _MAX_CURVE_LOGIT_COUNT
-            or len(_find_eligible_ids(builder, request)) <= MAX_ENUMERATED_SELLER_COUNT
-        )
-
-    def _maximize_delivered_score(
-        self,
-        builder: OfferBuilder,
-        request: ValuationRequest,
-        budget_cents: int,
-        result: SearchResult,
-    ) -> SearchResult:
-        """Select the best affordable one of the price curve's mixes and the mix of `result`.
-
-        The search of `result` reaches cheap sellers of a large market that the curve omits.
-        """
-        candidates = self.build_candidate_mixes(builder, request)
-        mixes = candidates.list_mixes(request.seller_ids, request.max_seller_count or MAX_MIX_SIZE)
-        searched = candidates.price_mix(frozenset(result.shares))
-        offered = [*mixes, searched] if searched else mixes
-        if affordable := [mix for mix in offered if mix.price_cents <= budget_cents]:
-            best = min(affordable, key=CandidateMix.get_sort_key)
-            bias = estimate_mix_bias(best, mixes, self.session.task.scorer.row_weights)
-            reasons = {
-                key: reason
-                for key, reason in result.reasons.items()
-                if result.shares or reason != "over_budget"
-            }
-            return SearchResult(best.shares, best.price_cents, bias, reasons)
-        prices = filter(None, [result.cheapest_price_cents, *(mix.price_cents for mix in mixes)])
-        excess_reasons = {key: "over_budget" for mix in mixes for key in mix.shares}
-        return SearchResult({}, 0, 0.0, result.reasons | excess_reasons, min(prices, default=None))
 
     def build_candidate_mixes(
         self, builder: OfferBuilder, request: ValuationRequest
     ) -> CandidateMixes:
-        """Price the mixes of the price curve of `request`. Its budget does not change them."""
-        eligible_ids = _find_eligible_ids(builder, request)
-        if request.is_exact_mix or can_enumerate_mixes(builder, len(eligible_ids)):
-            return CandidateMixes(
-                builder, self.breakdown, frozenset(eligible_ids), is_exact=request.is_exact_mix
-            )
-        # The score of a search without requirements must be reachable as a target.
-        list_builder = OfferBuilder(self.session, builder.market, builder.tariff)
-        unlimited = self._search_pages(list_builder, replace(request, budget_cents=None))
-        initial_ids = frozenset(unlimited.shares)
-        seller_ids = initial_ids | shortlist_sellers(builder, eligible_ids)
-        return CandidateMixes(builder, self.breakdown, seller_ids, initial_ids)
+        """Return the mixes of the price curve of `request`. Its budget does not change them."""
+        return CandidateMixes(
+            builder,
+            self.breakdown,
+            _select_candidates(builder, request),
+            _get_seller_limit(request),
+            is_exact=request.is_exact_mix,
+        )
 
     def describe_search(
         self, builder: OfferBuilder, request: ValuationRequest, result: SearchResult
@@ -194,20 +149,6 @@ class Valuator:
         return _add_omissions(
             valuation, request, reasons | result.reasons, default_reason="not_selected"
         )
-
-    def _search_pages(self, builder: OfferBuilder, request: ValuationRequest) -> SearchResult:
-        """Search one page of candidates at a time, until a mix is affordable or none gains."""
-        reasons: dict[str, str] = {}
-        prices, seller_ids = [], sorted(_find_eligible_ids(builder, request))
-        for candidates in iterate_candidates(builder, seller_ids, request.max_seller_count):
-            result = search_mixes(builder, candidates, request)
-            reasons |= result.reasons
-            if result.shares:
-                return replace(result, reasons=reasons)
-            if result.cheapest_price_cents is None:
-                break
-            prices.append(result.cheapest_price_cents)
-        return SearchResult({}, 0, 0.0, reasons, min(prices, default=None))
 
     def _describe_offer(
         self, builder: OfferBuilder, offer: Offer | None, selection_bias: float = 0.0
@@ -332,8 +273,16 @@ def _add_omissions(
     )
 
 
-def _find_eligible_ids(builder: OfferBuilder, request: ValuationRequest) -> set[str]:
-    return {*request.seller_ids} - {*builder.find_ineligible_sellers(request.seller_ids)}
+def _select_candidates(builder: OfferBuilder, request: ValuationRequest) -> Candidates:
+    ineligible = builder.find_ineligible_sellers(request.seller_ids)
+    seller_ids = sorted({*request.seller_ids} - ineligible.keys())
+    if request.is_exact_mix:
+        return Candidates(seller_ids)
+    return select_candidates(builder, seller_ids, request.max_seller_count)
+
+
+def _get_seller_limit(request: ValuationRequest) -> int:
+    return request.max_seller_count or MAX_MIX_SIZE
 
 
 def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:

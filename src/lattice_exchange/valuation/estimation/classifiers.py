@@ -158,6 +158,21 @@ class ClassifierBuilder:
         coefficients = linear_weights, self._logistic_surrogate.free_weights
         return Classifiers(stage, models, counts, influence, dropped_columns.signal, *coefficients)
 
+    def score_teachers(self, mix: Mix) -> float:
+        """Return the score of the teachers and the baseline, mixed by their local densities."""
+        task = self._task
+        mixture = np.float32(mix.buyer_mass) * pack_floats(task.baseline_probabilities[0])
+        for mass, profile in zip(mix.seller_masses.tolist(), mix.profiles, strict=True):
+            densities = self._get_seller_predictions(profile).densities
+            add_multiple(mass, densities.ravel(), mixture.ravel())
+        mixture *= count_classes(task, mix).loss_weights[:, None]
+        return task.scorer.compute_score(mixture)
+
+    @property
+    def free_weights(self) -> FloatArray:
+        """See `LogisticSurrogate.free_weights`."""
+        return self._logistic_surrogate.free_weights
+
     @cached_property
     def _logistic_surrogate(self) -> LogisticSurrogate:
         return LogisticSurrogate(self._task, self._cache, self._free_logits)

@@ -1,6 +1,6 @@
 """One task's estimates, with the work that its requests share cached by evidence ID."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -14,6 +14,7 @@ from lattice_exchange.valuation.estimation.classifiers import (
     Stage,
 )
 from lattice_exchange.valuation.estimation.constants import load_constants
+from lattice_exchange.valuation.estimation.effects.label_purity import measure_purity
 from lattice_exchange.valuation.estimation.estimator import (
     Estimate,
     Prediction,
@@ -31,7 +32,7 @@ from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCach
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _CACHED_MIX_COUNT = 48
-# Under optimized weighting, a seller that screens this many points lower gets 1/e of the weight.
+# Under optimized weighting, a teacher that scores this many points lower gets 1/e of the weight.
 _WEIGHT_TEMPERATURE = 3.0
 _MIN_GAIN_WEIGHT = 1e-3
 # Any change of the weights redraws the surrogates' rows, so a processor's rounding must cause none.
@@ -103,9 +104,25 @@ class TaskSession:
         """Return only the `predicted_gain` of a screening `estimate_mix`, which costs less."""
         return self._get_screening_gain(self._weight_sellers(profiles))
 
-    def get_seller_gain(self, profile: SellerProfile) -> float:
-        """Return only the `predicted_gain` of `screen_seller`, which costs less."""
-        return self._get_gain(profile.evidence_id, lambda: self._build_solo_mix(profile))
+    def get_teacher_gain(self, profile: SellerProfile) -> float:
+        """Return a proxy for the gain of `screen_seller`, which trains no surrogate."""
+        mix = self._build_solo_mix(profile)
+        return self.cache.get_or_compute(
+            ("teacher_gain", profile.evidence_id),
+            lambda: self._classifiers.score_teachers(mix) - self.task.baseline_score,
+            is_retained=True,
+        )
+
+    def get_purity(self, profile: SellerProfile) -> float:
+        """Return the mean of `measure_purity` over the rows of `profile`."""
+
+        def compute_purity() -> float:
+            mix, task = self._build_solo_mix(profile), self.task
+            purity = measure_purity(task, mix, self._classifiers.free_weights)
+            return float(purity @ task.merge_classes(profile.moments.shares))
+
+        key = "purity", profile.evidence_id
+        return self.cache.get_or_compute(key, compute_purity, is_retained=True)
 
     def measure_mix(self, mix: Mix) -> Measurements:
         """Return the measurements of a final estimate of `mix`. They are not cached."""
@@ -133,13 +150,8 @@ class TaskSession:
         return self._optimized_mixes[pooled.key]
 
     def _get_screening_gain(self, mix: Mix) -> float:
-        return self._get_gain(mix.key, lambda: mix)
-
-    def _get_gain(self, mix_key: str, build_mix: Callable[[], Mix]) -> float:
         return self.cache.get_or_compute(
-            ("screening_gain", mix_key),
-            lambda: self._get_screening(build_mix()).gain,
-            is_retained=True,
+            ("screening_gain", mix.key), lambda: self._get_screening(mix).gain, is_retained=True
         )
 
     def _get_screening_estimate(self, mix: Mix) -> Estimate:
@@ -176,8 +188,8 @@ class TaskSession:
         return predict_gain(self.task, mix, classifiers, load_constants(), self.cache)
 
     def _optimize_weights(self, pooled: Mix) -> Mix:
-        """Divide the sellers' share by their solo gains, and hill-climb along the buyer's share."""
-        gains = np.array([*map(self.get_seller_gain, pooled.profiles)])
+        """Divide the sellers' share by their teachers' gains, and hill-climb on the buyer's."""
+        gains = np.array([*map(self.get_teacher_gain, pooled.profiles)])
         gains = _GAIN_RESOLUTION * np.rint(gains / _GAIN_RESOLUTION)
         pooled_share, sizes = 1 - float(pooled.loss_shares.sum()), pooled.row_counts
         seller_shares, candidates = sizes, [pooled]

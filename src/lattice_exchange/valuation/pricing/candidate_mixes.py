@@ -1,224 +1,300 @@
-"""The priced mixes from which a price curve, and a quote with requirements or a budget, select.
+"""The mixes from which a price curve, and a quote with requirements or a budget, select.
 
-They depend on no target, minimum gain or budget, and each is the offer of a quote that names its
-sellers. Varying a requirement therefore reveals only the figures of such quotes.
+They depend on no target, budget or value of a minimum gain, and each is the offer of a quote that
+names its sellers. Varying a requirement therefore reveals only the figures of such quotes.
+
+The fusion gives each mix's score and a lower bound on its price. Only a mix that these do not rule
+out gets an estimate, so the result is the same as if all had been priced.
 """
 
+import heapq
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import astuple, dataclass, replace
-from itertools import chain, combinations, zip_longest
-
-import numpy as np
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import astuple, dataclass
+from itertools import combinations
+from typing import NamedTuple
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.candidates import (
-    MAX_ENUMERATED_SELLER_COUNT,
-    iterate_candidates,
-)
+from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.credit import compute_price
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
+from lattice_exchange.valuation.pricing.proposals import MixProposer, SellerSet
 from lattice_exchange.valuation.pricing.requirements import (
     ReleasedFigures,
+    Requirements,
     compute_released_figures,
+    compute_released_score,
 )
-from lattice_exchange.valuation.pricing.search import estimate_selection_bias
+from lattice_exchange.valuation.pricing.search import propose_pooled_leaders
+from lattice_exchange.valuation.pricing.selection_bias import estimate_selection_bias, score_halves
 from lattice_exchange.valuation.types import ValuationLine
 
-_LEADER_COUNT, _WEAKER_COUNT, _CREDITED_COUNT = 12, 12, 8
-_BEAM_WIDTH = 3
-_EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
-_NEIGHBOR_ROUND_COUNT, _NEIGHBOR_COUNT = 8, 24
+# Every mix of this many sellers is a candidate.
+MAX_ENUMERATED_SELLER_COUNT = 6
 # With up to this many validation rows times classes, this many sellers are still enumerated.
 _MAX_SMALL_LOGIT_COUNT, _MAX_SMALL_TASK_SELLER_COUNT = 50_000, 8
+# A mix costs at least the cap of its best teacher, so cheaper mixes omit these shares of the best.
+_OMITTED_SHARES = (0.15, 0.3, 0.45, 0.6, 0.75)
+# Of a forward selection's steps, those of these sizes and the last one are candidates.
+_SIZES = frozenset({1, 2, 3, 4, 6, 9, 14, 21, 32})
+_EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
 
-SellerSet = frozenset[str]
 
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class CandidateMix:
-    """An offer. `lines` have the list amounts, and `price_cents` is after credit.
+    """A mix that is sold, unless its estimate vetoes it.
 
     Attributes:
-        row_values: The delivered model's score on each validation row.
+        score: The delivered score, as a quote rounds it.
+        half_scores: See `score_halves`.
+        min_list_cents: The list price under the lowest possible cap.
     """
 
     shares: dict[str, float]
+    score: float
+    half_scores: FloatArray
+    min_list_cents: int
+
+
+class PricedMix(NamedTuple):
+    """An offer. `lines` have the list amounts, and `price_cents` is after credit."""
+
+    mix: CandidateMix
     lines: tuple[ValuationLine, ...]
     price_cents: int
-    figures: ReleasedFigures
-    row_values: FloatArray
 
-    def get_sort_key(self) -> tuple[float, int, int]:
+    def get_sort_key(self) -> tuple[float, int, int, list[str]]:
         """Order by the highest score, then the lowest price, then the fewest lines."""
-        return -self.figures.score, self.price_cents, len(self.lines)
+        return -self.mix.score, self.price_cents, len(self.lines), sorted(self.mix.shares)
 
 
-def estimate_mix_bias(
-    mix: CandidateMix, mixes: Iterable[CandidateMix], row_weights: FloatArray
-) -> float:
-    """Return the selection bias of `mix` among those `mixes` that cost no more.
+def estimate_mix_bias(mix: CandidateMix, mixes: Iterable[CandidateMix]) -> float:
+    """Return the selection bias of `mix` among those `mixes` that score no higher.
 
     The compared mixes follow from `mix` alone, so no requirement or budget changes its intervals.
     """
-    cheaper = (x.row_values for x in mixes if x.price_cents <= mix.price_cents)
-    return estimate_selection_bias(np.array([mix.row_values, *cheaper]), row_weights)
-
-
-def can_enumerate_mixes(builder: OfferBuilder, seller_count: int) -> bool:
-    """Return whether all mixes of `seller_count` sellers are priced within a few seconds."""
-    is_small = builder.free_fusion.logits.size <= _MAX_SMALL_LOGIT_COUNT
-    return seller_count <= MAX_ENUMERATED_SELLER_COUNT or (
-        is_small and seller_count <= _MAX_SMALL_TASK_SELLER_COUNT
-    )
-
-
-def shortlist_sellers(builder: OfferBuilder, eligible_ids: set[str]) -> set[str]:
-    """Return the best sellers, a spread of weaker and cheaper ones, and those with credit."""
-    first_page = next(iterate_candidates(builder, sorted(eligible_ids), None))
-    builder.market.require_profiles(first_page.seller_ids)
-    profiles = (builder.market.profiles[seller_id] for seller_id in first_page.seller_ids)
-    ranked = sorted(profiles, key=lambda x: (-builder.get_proxy_gain(x), x.seller_id))
-    weaker = [
-        x for x in ranked[_LEADER_COUNT:] if builder.get_proxy_gain(x) > builder.unpriced_gain
-    ]
-    selected = ranked[:_LEADER_COUNT] + weaker[:: max(math.ceil(len(weaker) / _WEAKER_COUNT), 1)]
-    credits = sorted((-x, key) for key, x in builder.credits.items() if x and key in eligible_ids)
-    return {x.seller_id for x in selected} | {key for _, key in credits[:_CREDITED_COUNT]}
+    rivals = (x.half_scores for x in mixes if x.score <= mix.score and x.shares != mix.shares)
+    return estimate_selection_bias([mix.half_scores, *rivals])
 
 
 class CandidateMixes:
-    """Every mix of a few `seller_ids`, or up to about 300 mixes of more.
-
-    journal/targets.md measures each source of mixes against the enumeration.
-    """
+    """Every mix of a few sellers, or about 60 mixes of more."""
 
     def __init__(
         self,
         builder: OfferBuilder,
         breakdown: Breakdown,
-        seller_ids: SellerSet,
-        initial_ids: SellerSet = frozenset(),
+        candidates: Candidates,
+        max_seller_count: int,
         *,
         is_exact: bool = False,
     ) -> None:
-        """Price the mixes, one of which is `initial_ids`, or if `is_exact` only `seller_ids`."""
-        self.seller_ids = seller_ids
-        self._builder, self._breakdown = builder, breakdown
-        self._mixes: dict[SellerSet, CandidateMix | None] = {}
-        self._proxy_gains: dict[SellerSet, float] = {}
-        self._is_enumerated = is_exact or can_enumerate_mixes(builder, len(seller_ids))
-        if is_exact:
-            self._add_mixes([seller_ids])
-            return
-        for size in range(1, len(seller_ids) + 1 if self._is_enumerated else 2):
-            self._add_mixes(map(frozenset, combinations(sorted(seller_ids), size)))
-        if not self._is_enumerated:
-            credited_ids = frozenset(filter(builder.credits.get, seller_ids))
-            self._add_mixes([initial_ids, *(credited_ids | {key} for key in sorted(seller_ids))])
-            self._add_mixes(self._search_beam(seller_ids, _BEAM_WIDTH))
-            for _ in range(_NEIGHBOR_ROUND_COUNT):
-                self._add_neighbors()
-            for _ in range(_EXTENSION_ROUND_COUNT):
-                self._raise_lowest_gain(is_group=False)
-                self._raise_lowest_gain(is_group=True)
+        """If `is_exact`, the only mix is the offer that names all leaders of `candidates`."""
+        self._builder, self._breakdown, self._is_exact = builder, breakdown, is_exact
+        self._max_seller_count, self._leader_ids = max_seller_count, candidates.leader_ids
+        self._credited_ids = frozenset(candidates.credited_ids)
+        self.seller_ids = self._credited_ids.union(candidates.leader_ids, candidates.weaker_ids)
+        is_small = builder.free_fusion.logits.size <= _MAX_SMALL_LOGIT_COUNT
+        max_count = _MAX_SMALL_TASK_SELLER_COUNT if is_small else MAX_ENUMERATED_SELLER_COUNT
+        self._is_enumerated = len(self.seller_ids) <= max_count
+        profiles = builder.get_profiles(self.seller_ids)
+        self._proposer = MixProposer(builder.session, filter(builder.can_join_mix, profiles))
+        self._mixes: dict[tuple[SellerSet, bool], list[CandidateMix]] = {}
+        self._fused: dict[SellerSet, CandidateMix | None] = {}
+        self._priced: dict[SellerSet, PricedMix | None] = {}
 
-    def list_mixes(self, seller_ids: Iterable[str], max_seller_count: int) -> list[CandidateMix]:
-        """Return the mixes that sell at most `max_seller_count` of `seller_ids`."""
+    def list_mixes(
+        self, seller_ids: Iterable[str], max_seller_count: int, *, has_min_gains: bool = False
+    ) -> list[CandidateMix]:
+        """Return the mixes that sell at most `max_seller_count` of `seller_ids`.
+
+        With `has_min_gains`, there are further ones with a higher lowest gain.
+        """
         allowed_ids = self.seller_ids.intersection(seller_ids)
-        mixes = list(self._mixes.values())
-        if not self._is_enumerated and allowed_ids != self.seller_ids:
-            # Every large mix may contain a seller that is not allowed.
-            mixes += map(self.price_mix, self._search_beam(allowed_ids, 1))
-        return [
-            mix
-            for mix in mixes
-            if mix and len(mix.shares) <= max_seller_count and mix.shares.keys() <= allowed_ids
-        ]
+        if (key := (allowed_ids, has_min_gains)) not in self._mixes:
+            mixes = self.fuse_mixes(self._propose_mixes(allowed_ids))
+            if has_min_gains and mixes and not (self._is_enumerated or self._is_exact):
+                mixes = self._raise_lowest_gain(mixes, is_group=False)
+                mixes = self._raise_lowest_gain(mixes, is_group=True)
+            self._mixes[key] = [mix for mix in mixes if mix.shares.keys() <= allowed_ids]
+        return [mix for mix in self._mixes[key] if len(mix.shares) <= max_seller_count]
 
-    def _search_beam(self, seller_ids: SellerSet, width: int) -> list[SellerSet]:
-        """Return the best `width` mixes of each size by the proxy, while a size adds gain."""
-        beam, best_gain = [SellerSet()], -math.inf
-        leaders: list[SellerSet] = []
-        for size in range(1, len(seller_ids) + 1):
-            level = dict.fromkeys(x | {key} for x in beam for key in sorted(seller_ids - x))
-            beam = sorted(level, key=self._get_proxy_gain, reverse=True)[:width]
-            leaders += beam
-            if size > 2 and self._get_proxy_gain(beam[0]) <= best_gain:
+    def fuse_mixes(self, seller_sets: Iterable[SellerSet]) -> list[CandidateMix]:
+        """Return the distinct results of `OfferBuilder.select_sellers` for `seller_sets`."""
+        mixes = filter(None, map(self._get_mix, seller_sets))
+        return list({frozenset(mix.shares): mix for mix in mixes}.values())
+
+    def meets_requirements(self, mix: CandidateMix, requirements: Requirements) -> bool:
+        """Return whether the released figures of `mix` meet `requirements`."""
+        return requirements.are_met_by(ReleasedFigures(mix.score, {}, {})) and (
+            not requirements.has_min_gains or requirements.are_met_by(self._get_figures(mix))
+        )
+
+    def select_best(self, mixes: Iterable[CandidateMix], budget_cents: float) -> PricedMix | None:
+        """Return the first affordable offer in the order of `PricedMix.get_sort_key`."""
+        best: PricedMix | None = None
+        for mix in sorted(mixes, key=lambda mix: -mix.score):
+            if best and mix.score < best.mix.score:
                 break
-            best_gain = max(best_gain, self._get_proxy_gain(beam[0]))
-        return leaders
+            if priced := self.price_mix(mix, best.price_cents if best else budget_cents):
+                best = min(best or priced, priced, key=PricedMix.get_sort_key)
+        return best
 
-    def _add_neighbors(self) -> None:
-        """Add or remove one seller of each mix that beats every cheaper one, best mix first."""
-        frontier: list[CandidateMix] = []
-        mixes = filter(None, self._mixes.values())
-        for mix in sorted(mixes, key=lambda x: (x.price_cents, -x.figures.score)):
-            if not frontier or mix.figures.score > frontier[-1].figures.score:
-                frontier.append(mix)
+    def iterate_cheapest(
+        self, mixes: Sequence[CandidateMix], budget_cents: float = math.inf
+    ) -> Iterator[PricedMix]:
+        """Yield the affordable offers by ascending price, and then by `PricedMix.get_sort_key`."""
+        # A bound precedes an equal price. Each step replaces the least bound by a closer one.
+        heap: list[tuple[int, int, tuple[object, ...], int]] = [
+            (self._subtract_credit(mix, mix.min_list_cents), 0, (), index)
+            for index, mix in enumerate(mixes)
+        ]
+        heapq.heapify(heap)
+        while heap and heap[0][0] <= budget_cents:
+            _, step, _, index = heapq.heappop(heap)
+            if step == 0:
+                heapq.heappush(heap, (self._bound_price(mixes[index]), 1, (), index))
+            elif (priced := self.price_mix(mixes[index])) and step == 1:
+                heapq.heappush(heap, (priced.price_cents, 2, priced.get_sort_key(), index))
+            elif priced:
+                yield priced
 
-        def list_neighbors(mix: CandidateMix) -> list[SellerSet]:
-            neighbors = (frozenset(mix.shares) ^ {key} for key in sorted(self.seller_ids))
-            unpriced = (x for x in neighbors if x not in self._mixes)
-            return sorted(unpriced, key=self._get_proxy_gain, reverse=True)
+    def price_mix(self, mix: CandidateMix, max_cents: float = math.inf) -> PricedMix | None:
+        """Return the offer of `mix`, unless it is vetoed or costs more than `max_cents`."""
+        if (key := frozenset(mix.shares)) not in self._priced:
+            if self._subtract_credit(mix, mix.min_list_cents) > max_cents:
+                return None
+            builder = self._builder
+            margin = mix.score - builder.session.task.baseline_score - builder.unpriced_gain
+            needs_cap = margin * builder.tariff.cents_per_point > max_cents
+            if needs_cap and self._bound_price(mix) > max_cents:
+                return None
+            self._priced[key] = self._price_mix(mix)
+        priced = self._priced[key]
+        return priced if priced and priced.price_cents <= max_cents else None
 
-        interleaved = chain.from_iterable(zip_longest(*map(list_neighbors, reversed(frontier))))
-        self._add_mixes(list(dict.fromkeys(filter(None, interleaved)))[:_NEIGHBOR_COUNT])
+    def is_vetoed(self, mix: CandidateMix) -> bool:
+        """Return whether `price_mix` has found that `mix` is not sold at any price."""
+        return self._priced.get(frozenset(mix.shares), mix) is None
 
-    def _raise_lowest_gain(self, *, is_group: bool) -> None:
+    def _propose_mixes(self, seller_ids: SellerSet) -> Iterator[SellerSet]:
+        builder, proposer, limit = self._builder, self._proposer, self._max_seller_count
+        if self._is_exact:
+            yield frozenset(builder.compute_shares(builder.get_profiles(self.seller_ids)))
+            return
+        if self._is_enumerated:
+            sizes = range(1, len(seller_ids) + 1)
+            yield from (frozenset(x) for y in sizes for x in combinations(sorted(seller_ids), y))
+            return
+        ranked_ids = [key for key in proposer.rank_teachers() if key in seller_ids]
+        yield from (frozenset([key]) for key in [*ranked_ids, *sorted(self._credited_ids)])
+        # These are the proposals of a search without a budget, whose score a target must reach.
+        leaders = MixProposer(
+            builder.session, (proposer.profiles[x] for x in ranked_ids if x in self._leader_ids)
+        )
+        selections = [leaders.select_forward(leaders.profiles, limit)]
+        selections += (
+            proposer.select_forward(ranked_ids[round(share * len(ranked_ids)) :], limit)
+            for share in _OMITTED_SHARES
+        )
+        if credited_ids := self._credited_ids.intersection(ranked_ids):
+            yield credited_ids
+            selections.append(proposer.select_forward(credited_ids, limit))
+            initial_ids = selections[-1][-1].seller_ids
+            selections.append(proposer.select_forward(ranked_ids, limit, initial_ids))
+        for steps in selections:
+            yield from (
+                x.seller_ids for x in steps if len(x.seller_ids) in _SIZES or x is steps[-1]
+            )
+        if selections[0] and not self._is_sold(selections[0][-1].seller_ids):
+            yield from (x.seller_ids for x in propose_pooled_leaders(leaders, limit))
+            yield frozenset(builder.compute_shares(list(leaders.profiles.values())))
+
+    def _raise_lowest_gain(
+        self, mixes: list[CandidateMix], *, is_group: bool
+    ) -> list[CandidateMix]:
         """Extend the mix with the best lowest gain by the sellers that are best on that subset."""
 
         def get_gains(mix: CandidateMix) -> dict[int, float]:
-            return mix.figures.group_gains if is_group else mix.figures.class_gains
+            figures = self._get_figures(mix)
+            return figures.group_gains if is_group else figures.class_gains
 
-        if not (mixes := [mix for mix in self._mixes.values() if mix and get_gains(mix)]):
-            return
-        best = max(mixes, key=lambda mix: sorted(get_gains(mix).values()))
-        index = min(get_gains(best), key=get_gains(best).__getitem__)
-        singles = [x for x in mixes if len(x.shares) == 1 and x.shares.keys() - best.shares]
-        singles.sort(key=lambda mix: -get_gains(mix)[index])
-        extensions = (frozenset(best.shares | single.shares) for single in singles)
-        self._add_mixes([x for x in extensions if x not in self._mixes][:_EXTENSION_COUNT])
+        if not get_gains(mixes[0]):
+            return mixes
+        for _ in range(_EXTENSION_ROUND_COUNT):
+            best = max(mixes, key=lambda mix: sorted(get_gains(mix).values()))
+            index = min(get_gains(best), key=get_gains(best).__getitem__)
+            singles = [x for x in mixes if len(x.shares) == 1 and x.shares.keys() - best.shares]
+            singles.sort(key=lambda mix: -get_gains(mix)[index])
+            known = [frozenset(mix.shares) for mix in mixes]
+            extensions = (frozenset(best.shares | single.shares) for single in singles)
+            mixes = self.fuse_mixes(
+                known + [x for x in extensions if x not in known][:_EXTENSION_COUNT]
+            )
+        return mixes
 
-    def _add_mixes(self, seller_sets: Iterable[SellerSet]) -> None:
-        for seller_ids in seller_sets:
-            if seller_ids and seller_ids not in self._mixes:
-                self._mixes[seller_ids] = self.price_mix(seller_ids)
+    def _is_sold(self, seller_ids: SellerSet) -> bool:
+        mix = self._get_mix(seller_ids)
+        return mix is not None and self._builder.passes_estimate(self._get_profiles(mix))
 
-    def _get_profiles(self, seller_ids: SellerSet) -> list[SellerProfile]:
-        return [self._builder.market.profiles[seller_id] for seller_id in sorted(seller_ids)]
+    def _get_profiles(self, mix: CandidateMix) -> list[SellerProfile]:
+        return self._builder.get_profiles(mix.shares)
 
-    def _get_proxy_gain(self, seller_ids: SellerSet) -> float:
-        if seller_ids not in self._proxy_gains:
-            fusion = self._builder.session.fusion
-            terms = sum(map(fusion.get_terms, self._get_profiles(seller_ids)), fusion.free_terms)
-            self._proxy_gains[seller_ids] = fusion.score_terms(terms)
-        return self._proxy_gains[seller_ids]
+    def _get_mix(self, seller_ids: SellerSet) -> CandidateMix | None:
+        builder, task = self._builder, self._builder.session.task
 
-    def price_mix(self, seller_ids: SellerSet) -> CandidateMix | None:
-        """Return the offer of a quote that names `seller_ids`, if it has lines."""
-        builder, profiles = self._builder, self._get_profiles(seller_ids)
-        mix = builder.session.cache.get_or_compute(
-            ("candidate_mix", build_cache_key(profiles), astuple(builder.tariff)),
-            lambda: self._build_list_mix(profiles),
+        def fuse_mix() -> CandidateMix | None:
+            if not (shares := builder.select_sellers(profiles)):
+                return None
+            fused = builder.fuse_sellers(sold := builder.get_profiles(shares))
+            score = compute_released_score(task, fused.gain)
+            halves = score_halves(task.scorer, fused.logits)
+            return CandidateMix(shares, score, halves, builder.bound_list_price(sold))
+
+        if seller_ids not in self._fused:
+            profiles = builder.get_profiles(seller_ids)
+            key = "candidate_mix", build_cache_key(profiles), astuple(builder.tariff)
+            cache = builder.session.cache
+            self._fused[seller_ids] = cache.get_or_compute(key, fuse_mix, is_retained=True)
+        return self._fused[seller_ids]
+
+    def _get_figures(self, mix: CandidateMix) -> ReleasedFigures:
+        builder, profiles = self._builder, self._get_profiles(mix)
+
+        def compute_figures() -> ReleasedFigures:
+            task, fused = builder.session.task, builder.fuse_sellers(profiles)
+            return compute_released_figures(
+                task, self._breakdown, fused.gain, fused.logits, fused.distillation_loss
+            )
+
+        key = "released_figures", build_cache_key(profiles)
+        return builder.session.cache.get_or_compute(key, compute_figures)
+
+    def _subtract_credit(self, mix: CandidateMix, list_cents: int) -> int:
+        return max(list_cents - sum(self._builder.credits.get(key, 0) for key in mix.shares), 0)
+
+    def _bound_price(self, mix: CandidateMix) -> int:
+        """Return a lower bound from the estimate of one seller, which many mixes share."""
+        builder, profiles = self._builder, self._get_profiles(mix)
+        list_cents = builder.session.cache.get_or_compute(
+            ("leader_price", build_cache_key(profiles), astuple(builder.tariff)),
+            lambda: builder.bound_list_price(profiles, has_leader_cap=True),
+            is_retained=True,
         )
-        if mix is None:
+        return self._subtract_credit(mix, list_cents)
+
+    def _price_mix(self, mix: CandidateMix) -> PricedMix | None:
+        builder = self._builder
+
+        def list_lines() -> tuple[ValuationLine, ...]:
+            offer = builder.build_list_offer(mix.shares)
+            return offer.lines if offer else ()
+
+        key = "list_lines", build_cache_key(self._get_profiles(mix)), astuple(builder.tariff)
+        if not (lines := builder.session.cache.get_or_compute(key, list_lines, is_retained=True)):
             return None
-        list_cents = {line.seller_id: line.list_cents for line in mix.lines}
+        list_cents = {line.seller_id: line.list_cents for line in lines}
         price_cents = compute_price(list_cents, builder.credits, builder.get_list_price)
-        return replace(mix, price_cents=price_cents)
-
-    def _build_list_mix(self, profiles: Sequence[SellerProfile]) -> CandidateMix | None:
-        shares = self._builder.compute_shares(profiles)
-        if (offer := self._builder.build_list_offer(shares)) is None:
-            return None
-        task, fusion = self._builder.session.task, offer.deliverable
-        figures = compute_released_figures(
-            task, self._breakdown, fusion.gain, fusion.logits, fusion.distillation_loss
-        )
-        row_values = task.scorer.score_rows(task.scorer.compute_likelihoods(fusion.logits))
-        return CandidateMix(
-            shares, offer.lines, offer.price_cents, figures, row_values.astype(np.float32)
-        )
+        return PricedMix(mix, lines, price_cents)

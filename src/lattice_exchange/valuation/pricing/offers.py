@@ -16,10 +16,10 @@ from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pilots.fusion import combine_terms
 from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
 from lattice_exchange.valuation.pricing.credit import apply_credits
 from lattice_exchange.valuation.pricing.prices import (
+    LineAmount,
     compute_line_amounts,
     compute_shapley_values,
     rebase_gain,
@@ -35,10 +35,8 @@ from lattice_exchange.valuation.types import Tariff, ValuationLine
 _MIN_PRICED_GAIN = 0.2
 # A higher share pays cheats and honest sellers more alike: see `python -m calibration.price_cap`.
 CAP_SHARE = 0.45
-# Optimized weights rarely make a seller useful that loses more points than this when pooled.
-_MAX_REPAIRABLE_LOSS = 5.0
-# Sellers that harm alone, such as those with few classes, are sold if together they add this much.
-_MIN_COMPLEMENT_GAIN = 1.5
+# Of sellers with a lower `get_purity`, nine in ten harm pooled training.
+_MIN_PURITY = 0.5
 # In nats. Fitting a useless seller's models lowers the validation loss by about the first. A sale
 # needs the second beyond that, summed over its sellers (journal/bugs/chance-margins-are-sold.md).
 _CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
@@ -106,14 +104,10 @@ class OfferBuilder:
         }
         return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}
 
-    def get_proxy_gain(self, profile: SellerProfile) -> float:
-        """Return the deliverable gain of `profile`, without fitting the weights of its mix."""
-        fusion = self.session.fusion
-        return self.session.cache.get_or_compute(
-            ("fused_proxy_gain", profile.evidence_id),
-            lambda: fusion.score_terms(fusion.free_terms + fusion.get_terms(profile)),
-            is_retained=True,
-        )
+    def get_profiles(self, seller_ids: Iterable[str]) -> list[SellerProfile]:
+        """Return the profiles of `seller_ids`, in order of ID."""
+        self.market.require_profiles(seller_ids := sorted(seller_ids))
+        return [self.market.profiles[seller_id] for seller_id in seller_ids]
 
     def fuse_sellers(self, profiles: Sequence[SellerProfile]) -> Fusion:
         """Return the model from `profiles`."""
@@ -123,7 +117,7 @@ class OfferBuilder:
 
     def get_list_price(self, seller_ids: Sequence[str]) -> int:
         """Return the cents that a buyer without credit pays for naming `seller_ids`."""
-        profiles = [self.market.profiles[seller_id] for seller_id in seller_ids]
+        profiles = self.get_profiles(seller_ids)
 
         def compute_list_price() -> int:
             offer = self.build_list_offer(self.compute_shares(profiles))
@@ -141,36 +135,79 @@ class OfferBuilder:
             values = compute_shapley_values(self.session.fusion.free_terms, terms, score_coalition)
         return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
 
-    def passes_solo_test(self, profile: SellerProfile) -> bool:
-        """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
-        is_pooled = self.session.task.weighting == "pooled"
-        min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
-        gain = self.session.get_seller_gain(profile)
-        return gain > min_gain or self.session.fusion.has_mostly_unsketched_gain(profile)
+    def can_join_mix(self, profile: SellerProfile) -> bool:
+        """Return whether `profile` may be sold with others, whose estimate could hide its harm.
+
+        It may not if its audited class means show mostly wrong labels, and its teacher harms too.
+        """
+        session = self.session
+        return (
+            session.get_purity(profile) >= _MIN_PURITY
+            or session.get_teacher_gain(profile) > 0
+            or session.fusion.has_mostly_unsketched_gain(profile)
+        )
+
+    def select_sellers(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
+        """Return the positive Shapley values of `profiles` by ID, if their margin is worth a sale.
+
+        It takes no estimate. The result is a fixed point: its sellers alone have the same shares.
+        """
+        players = sorted(profiles, key=lambda profile: profile.seller_id)
+
+        def compute_shares() -> dict[str, float]:
+            eligible = players if len(players) == 1 else list(filter(self.can_join_mix, players))
+            values = self.compute_contributions(eligible)
+            if len(sold := [x for x in eligible if values[x.seller_id] > 0]) < len(players):
+                return self.select_sellers(sold)
+            return values if self._has_margin(sold) else {}
+
+        key = "shares", build_cache_key(players)
+        return self.session.cache.get_or_compute(key, compute_shares) if players else {}
+
+    def passes_estimate(self, profiles: Sequence[SellerProfile]) -> bool:
+        """Return whether the screening estimate allows the sale of a result of `select_sellers`.
+
+        It cannot see an unsketched class, so it cannot veto that gain.
+        """
+        session = self.session
+        return (
+            round_figure(session.get_mix_gain(profiles)) >= _MIN_PRICED_GAIN
+            or any(map(session.fusion.has_mostly_unsketched_gain, profiles))
+        ) and (
+            self._has_significant_evidence(profiles)
+            or session.estimate_mix(profiles).estimate.gain_interval[0] >= _MIN_PRICED_GAIN
+        )
 
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
-        """Return the positive Shapley values of those `profiles` that are worth selling, by ID.
+        """Return `select_sellers` for the part of `profiles` that is sold, which is a fixed point.
 
-        The result is a fixed point: the sellers in it, named alone, have the same shares.
+        Each seller adds fitted weights, whose optimism can exceed a small margin, and can harm
+        pooled training. So a mix that is not sold is halved, and at last each seller is tried alone.
         """
-        named = sorted(profiles, key=lambda profile: profile.seller_id)
-        if len(named) == 1:
-            return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
-        eligible = list(filter(self.passes_solo_test, named))
-        players = named if self._are_complementary(named, eligible) else eligible
-        rounded = self.compute_contributions(players)
-        positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
-        # Each seller adds fitted weights, whose optimism can exceed a small margin.
-        if self._is_worth_selling(sold := [x for x in players if x.seller_id in positive]):
-            if len(sold) == len(named):
-                return positive
-            if shares := self.compute_shares(sold):
+        remaining = sorted(profiles, key=lambda profile: profile.seller_id)
+        while len(remaining) > 1:
+            if not (shares := self.select_sellers(remaining)):
+                remaining.sort(key=self._get_fused_gain, reverse=True)
+            elif self.passes_estimate(remaining := self.get_profiles(shares)):
                 return shares
-        if len(named) < 2:
-            return {}
-        # An empty quote states `no_gain` for each seller, so each is tried alone.
-        ranked = sorted(named, key=lambda profile: -rounded.get(profile.seller_id, -np.inf))
-        return next(filter(None, (self.compute_shares([profile]) for profile in ranked)), {})
+            else:
+                remaining.sort(key=self.session.get_teacher_gain, reverse=True)
+            del remaining[(len(remaining) + 1) // 2 :]
+        # An empty quote states `no_gain` for each seller.
+        ranked = sorted(profiles, key=lambda x: (-self._get_fused_gain(x), x.seller_id))
+        sold = (x for x in ranked if self.select_sellers([x]) and self.passes_estimate([x]))
+        return next(({profile.seller_id: 1.0} for profile in sold), {})
+
+    def bound_list_price(
+        self, profiles: Sequence[SellerProfile], *, has_leader_cap: bool = False
+    ) -> int:
+        """Return a lower bound on the list price of a result of `select_sellers`.
+
+        It takes no estimate, or with `has_leader_cap` that of one seller.
+        """
+        gain = self._cap_by_leader(profiles) if has_leader_cap else _MIN_PRICED_GAIN
+        amounts = self._compute_amounts(profiles, gain, [1.0] * len(profiles))
+        return sum(amount.amount_cents for amount in amounts)
 
     def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
         """Return `build_list_offer` at the price after the buyer's credit."""
@@ -191,25 +228,15 @@ class OfferBuilder:
         The priced gain is the delivered model's measured margin, capped by the screening estimate.
         The final estimate may read a seller's unproven label counts, so it affects no price.
         """
-        profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
-        if not self._is_worth_selling(profiles):
+        profiles = self.get_profiles(shares)
+        if not (profiles and self._has_margin(profiles) and self.passes_estimate(profiles)):
             return None
-        margin = self._measure_margin(profiles)
-        priced_gain = self._cap_margin(margin, profiles)
-        deliverable = self.fuse_sellers(profiles)
-        reserve_gain = compute_reserve_gain(
-            self.session,
-            profiles,
-            deliverable,
-            self.free_fusion,
-            self.unpriced_gain,
-            self.tariff.reserve_share,
-        )
-        amounts = compute_line_amounts(
-            priced_gain,
-            round_figure(reserve_gain),
-            [shares[profile.seller_id] for profile in profiles],
-            self.tariff,
+        margin, deliverable = self._measure_margin(profiles), self.fuse_sellers(profiles)
+        priced_gain = compute_priced_gain(margin, self.session.estimate_mix(profiles).estimate)
+        if priced_gain < round_figure(margin):
+            priced_gain = max(priced_gain, self._cap_by_leader(profiles))
+        amounts = self._compute_amounts(
+            profiles, priced_gain, [shares[profile.seller_id] for profile in profiles]
         )
         entry = self.session.estimate_mix(profiles, is_final=is_final)
         seller_ids = (profile.seller_id for profile in entry.mix.profiles)
@@ -230,42 +257,43 @@ class OfferBuilder:
         )
         return Offer(lines, entry, deliverable, margin, priced_gain)
 
-    def _cap_margin(self, margin: float, profiles: Sequence[SellerProfile]) -> float:
+    def _cap_by_leader(self, profiles: Sequence[SellerProfile]) -> float:
         """A fusion ignores a seller that harms pooled training, so naming one lowers no cap."""
-        session = self.session
-        priced_gain = compute_priced_gain(margin, session.estimate_mix(profiles).estimate)
-        for profile in sorted(profiles, key=session.get_seller_gain, reverse=True):
-            # A cap is at most the predicted gain.
-            if round_figure(min(margin, session.get_seller_gain(profile))) <= priced_gain:
-                break
-            estimate = session.screen_seller(profile)
-            priced_gain = max(priced_gain, compute_priced_gain(margin, estimate))
-        return priced_gain
+        leader = max(profiles, key=self.session.get_teacher_gain)
+        estimate = self.session.screen_seller(leader)
+        return compute_priced_gain(self._measure_margin(profiles), estimate)
 
-    def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
-        """The screening estimate cannot see an unsketched class, so it cannot veto that gain."""
-        return (
-            bool(profiles)
-            and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
-            and (
-                round_figure(self.session.get_mix_gain(profiles)) >= _MIN_PRICED_GAIN
-                or any(map(self.session.fusion.has_mostly_unsketched_gain, profiles))
-            )
-            and self._has_significant_evidence(profiles)
+    def _compute_amounts(
+        self, profiles: Sequence[SellerProfile], priced_gain: float, shares: Sequence[float]
+    ) -> list[LineAmount]:
+        reserve_gain = self.session.cache.get_or_compute(
+            ("reserve_gain", build_cache_key(profiles), self.tariff.reserve_share),
+            lambda: compute_reserve_gain(
+                self.session,
+                profiles,
+                self.fuse_sellers(profiles),
+                self.free_fusion,
+                self.unpriced_gain,
+                self.tariff.reserve_share,
+            ),
+        )
+        return compute_line_amounts(priced_gain, round_figure(reserve_gain), shares, self.tariff)
+
+    def _get_fused_gain(self, profile: SellerProfile) -> float:
+        return self.session.fusion.score_terms(self.session.fusion.get_terms(profile))
+
+    def _has_margin(self, profiles: Sequence[SellerProfile]) -> bool:
+        """Below `_MIN_MINORITY_ROW_COUNT`, the estimate's interval can replace the evidence."""
+        class_counts = np.bincount(self.session.task.scorer.labels)
+        return round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN and (
+            class_counts.sum() - class_counts.max() < _MIN_MINORITY_ROW_COUNT
+            or self._has_significant_evidence(profiles)
         )
 
     def _has_significant_evidence(self, profiles: Sequence[SellerProfile]) -> bool:
-        """Test the likelihood ratio of the sellers' models, which is less noisy than a margin.
-
-        Below `_MIN_MINORITY_ROW_COUNT`, a screening interval above `_MIN_PRICED_GAIN` suffices.
-        """
+        """Test the likelihood ratio of the sellers' models, which is less noisy than a margin."""
         totals = accumulate(map(self._compute_excess_reduction, profiles))
-        if any(total > _MIN_EXCESS_LOSS_REDUCTION for total in totals):
-            return True
-        class_counts = np.bincount(self.session.task.scorer.labels)
-        if class_counts.sum() - class_counts.max() >= _MIN_MINORITY_ROW_COUNT:
-            return False
-        return self.session.estimate_mix(profiles).estimate.gain_interval[0] >= _MIN_PRICED_GAIN
+        return any(total > _MIN_EXCESS_LOSS_REDUCTION for total in totals)
 
     def _compute_excess_reduction(self, profile: SellerProfile) -> float:
         """Return the nats beyond chance. A linear model learns nothing from equal class means."""
@@ -296,28 +324,6 @@ class OfferBuilder:
             stated_gain - self.free_alternative.gain,
         )
 
-    def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
-        """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
-
-        def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
-            terms = sum(
-                map(self.session.fusion.get_terms, profiles), self.session.fusion.free_terms
-            )
-            return self.session.fusion.score_terms(terms)
-
-        def predict_gain(profiles: list[SellerProfile]) -> float:
-            return self.session.get_mix_gain(profiles) if profiles else 0.0
-
-        return (
-            len(named) > len(eligible)
-            and len(named) > 1
-            and predict_gain(named) > max(map(self.session.get_seller_gain, named))
-            and all(
-                get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
-                for get_gain in (compute_proxy_gain, predict_gain)
-            )
-        )
-
 
 def select_free_alternative(task: PreparedTask, free_fusion: Fusion) -> FreeAlternative:
     """Return the better of the task's tuned model and the ensemble of its tuned models."""
@@ -345,10 +351,10 @@ def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CA
 
 def _score_coalition(fusion: TaskFusion, summed_terms: FloatArray) -> float:
     """Return `score_terms`, but approximate AUROC, whose sort would dominate a price split."""
-    scorer, ensemble = fusion.task.scorer, fusion.ensemble
+    scorer = fusion.task.scorer
     if scorer.metric != "auroc":
         return fusion.score_terms(summed_terms)
-    logits = combine_terms(ensemble.fit, ensemble.decisions, summed_terms)
+    logits = fusion.combine_terms(summed_terms)
     normalize_logits(logits, np.empty_like(logits))
     score = float(rank_in_histograms(logits, scorer.labels) @ scorer.row_weights)
     return 100 * score - fusion.task.baseline_score

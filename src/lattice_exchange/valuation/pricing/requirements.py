@@ -34,9 +34,13 @@ def compute_released_figures(
         {index: figure.gain for index, figure in figures.items() if figure.gain is not None}
         for figures in breakdown.describe_quoted_gains(logits, distillation_loss)
     )
+    return ReleasedFigures(compute_released_score(task, gain), class_gains, group_gains)
+
+
+def compute_released_score(task: PreparedTask, gain: float) -> float:
+    """Return the delivered score that a quote states for a model with `gain`."""
     gain = round_deliverable_gain(task.baseline_score, gain)
-    score = add_gain(round_baseline_score(task.baseline_score), gain)
-    return ReleasedFigures(score, class_gains, group_gains)
+    return add_gain(round_baseline_score(task.baseline_score), gain)
 
 
 @dataclass(frozen=True)
@@ -57,6 +61,11 @@ class Requirements:
             message.min_group_gain,
             message.allow_unchecked,
         )
+
+    @property
+    def has_min_gains(self) -> bool:
+        """Whether any class's or subgroup's gain is required."""
+        return self.min_class_gain is not None or self.min_group_gain is not None
 
     def are_met_by(self, figures: ReleasedFigures) -> bool:
         """Return whether no value of `figures` is below its minimum."""

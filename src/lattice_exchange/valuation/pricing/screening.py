@@ -23,15 +23,12 @@ from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 
-# The rounds would screen most of this many sellers anyway.
+# A ranking values this many sellers exactly, and a search fuses all of them.
 MAX_EXHAUSTIVE_COUNT = 40
-_SAMPLE_COUNT = 6
-_ROUND_SIZE = 6
+_SAMPLE_COUNT = 4
+_ROUND_SIZE, _ROUND_COUNT = 3, 2
 # Above this many sellers, rounds and shortlists grow with the square root of their number.
 _BASE_SELLER_COUNT, _MAX_GROWTH_FACTOR = 400, 4.0
-_MIN_ROUND_COUNT, _MAX_ROUND_COUNT = 2, 6
-# A further round runs if the last one raised the leaders' mean gain by this many points.
-_MIN_IMPROVEMENT = 0.1
 _PROXY_PENALTY, _FEATURE_PENALTY = 0.01, 1.0
 _MAX_STANDARD_SCORE = 4.0
 # The extremes of a random sample of this size bound a further value with probability 39/41.
@@ -68,6 +65,7 @@ class Screening:
     """The state of the rounds. It depends only on `features` and on the recorded `gains`.
 
     Attributes:
+        proxy_gains: Standard scores that predict the gains before the first round.
         gains: The screening estimates by seller ID. The caller adds those of each round.
         ranked_gains: The results of `get_ranked_gain` for `select_stored_sellers`.
     """
@@ -78,23 +76,19 @@ class Screening:
         self.ranked_gains: dict[str, SoloGain] = {}
         self._indices = {seller_id: index for index, seller_id in enumerate(features.seller_ids)}
         scores = _standardize_columns(features.values)
-        self._proxy = _standardize_columns(scores[:, : LOG_ROW_COUNT + 1].sum(axis=1))
-        self._design = np.column_stack([np.ones(len(scores)), self._proxy, scores])
+        self.proxy_gains = _standardize_columns(scores[:, : LOG_ROW_COUNT + 1].sum(axis=1))
+        self._design = np.column_stack([np.ones(len(scores)), self.proxy_gains, scores])
         self._penalty = np.diag([0, _PROXY_PENALTY] + [_FEATURE_PENALTY] * scores.shape[1])
 
     def iterate_rounds(self, leader_count: int = DEFAULT_EXACT_COUNT) -> Iterator[list[str]]:
         """Yield the sellers to screen next. A larger `leader_count` only adds a last round."""
-        leader_ids = self._select_unscreened(-self._proxy, DEFAULT_EXACT_COUNT)
+        leader_ids = self._select_unscreened(-self.proxy_gains, DEFAULT_EXACT_COUNT)
         sample_ids = self._select_unscreened(self.features.sample_keys, _SAMPLE_COUNT)
         yield list(dict.fromkeys(leader_ids + sample_ids + self.select_holders(leader_ids)))
-        for round_count in range(1, _MAX_ROUND_COUNT + 1):
-            previous_gain = self._compute_leader_gain()
+        for _ in range(_ROUND_COUNT):
             yield self._select_unscreened(
                 -self._fit_gains()[0][:, 0], self.scale_count(_ROUND_SIZE)
             )
-            improvement = self._compute_leader_gain() - previous_gain
-            if round_count >= _MIN_ROUND_COUNT and improvement < _MIN_IMPROVEMENT:
-                break
         if (extra_count := 2 * (leader_count - DEFAULT_EXACT_COUNT)) > 0:
             yield self._select_unscreened(-self._fit_gains()[0][:, 0], extra_count)
 
@@ -122,10 +116,6 @@ class Screening:
         unscreened_ids = [key for key in seller_ids if key not in self.gains]
         screened_ids = [key for key in seller_ids if key in self.gains]
         return screened_ids + unscreened_ids[:_STORED_SAMPLE_COUNT]
-
-    def order_sellers(self) -> IntArray:
-        """Return the indices of `features.seller_ids` by the regression's gain, best first."""
-        return np.argsort(-self._fit_gains()[0][:, 0], kind="stable")
 
     def approximate_gains(self) -> FloatArray:
         """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
@@ -163,10 +153,6 @@ class Screening:
         coefficients, leverages = projection @ targets, np.vecdot(design, projection.T)
         errors = (targets - design @ coefficients) / (1 - leverages[:, None])
         return self._design @ coefficients, errors
-
-    def _compute_leader_gain(self) -> float:
-        leader_ids = self.select_leaders(DEFAULT_EXACT_COUNT)
-        return sum(self.gains[seller_id].gain for seller_id in leader_ids) / len(leader_ids)
 
     def _select_unscreened(self, sort_keys: FloatArray | IntArray, count: int) -> list[str]:
         indices = np.argsort(sort_keys, kind="stable")[: count + len(self.gains)]

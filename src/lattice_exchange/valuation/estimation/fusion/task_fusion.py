@@ -116,10 +116,13 @@ class TaskFusion:
             key, lambda: self._fit_source(ModelSource.from_profile(profile))
         )[1]
 
+    def combine_terms(self, summed_terms: FloatArray) -> FloatArray:
+        """Return the logits of a sum of terms."""
+        return fusion.combine_terms(self.ensemble.fit, self.ensemble.decisions, summed_terms)
+
     def score_terms(self, summed_terms: FloatArray) -> float:
         """Return the gain of a sum of terms."""
-        logits = fusion.combine_terms(self.ensemble.fit, self.ensemble.decisions, summed_terms)
-        return compute_gain(self.task, logits)
+        return compute_gain(self.task, self.combine_terms(summed_terms))
 
     def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
         """Return the model that a purchase of `profiles` delivers. Their order has no effect."""

@@ -1,0 +1,1 @@
+"""The cost and the quality of rankings, searches and quotes, in two checkouts."""
