@@ -18,6 +18,7 @@ from benchmarks.load import large_market, workload
 from lattice_exchange.protocol.api_quotes import DEFAULT_EXACT_COUNT
 from lattice_exchange.simulation.cluster.options import get_core_count
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_seller_id
+from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market, MarketSummary
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
@@ -25,7 +26,7 @@ from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.screening import SoloGain, get_solo_gain, screen_market
-from lattice_exchange.valuation.pricing.search import search_mixes
+from lattice_exchange.valuation.pricing.search import search_best_mix
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -35,7 +36,7 @@ from testing.caching import load_or_compute
 _BATCH_SIZE = 100
 _PRIOR_SAMPLE_SIZE = 128
 _MAX_SELLER_COUNT = 4
-_LEADER_COUNT = 8
+_LEADER_COUNT = 48
 # A rule such as "largest first" tries this many sellers, and skips those that exceed the budget.
 _MAX_ATTEMPT_COUNT = 6
 
@@ -94,6 +95,10 @@ def load_valuator(arguments: argparse.Namespace, task_index: int) -> Valuator:
     return Valuator(load_or_compute(arguments.cache / f"task-{task_index}", prepare))
 
 
+def _get_fused_gain(session: TaskSession, profile: SellerProfile) -> float:
+    return session.fusion.score_terms(session.fusion.get_terms(profile))
+
+
 def screen_batch(
     arguments: argparse.Namespace, start: int
 ) -> tuple[ProfileBlock, list[dict[str, SellerFigures]]]:
@@ -104,8 +109,8 @@ def screen_batch(
         profiles, figures = [build_profile.__wrapped__(arguments.market, x) for x in seller_ids], []
         for task_index in range(arguments.task_count):
             session = load_valuator(arguments, task_index).session
-            get_proxy_gain = OfferBuilder(session, None, Tariff()).get_proxy_gain
-            measures = partial(get_solo_gain, session), get_proxy_gain, session.get_distance
+            measures = [partial(f, session) for f in (get_solo_gain, _get_fused_gain)]
+            measures.append(session.get_distance)
             figures.append(
                 {x.seller_id: (*(f(x) for f in measures), x.row_count) for x in profiles}
             )
@@ -165,12 +170,10 @@ def select_mixes(
     def sort_sellers(get_key: Callable[[SellerFigures], float]) -> list[str]:
         return sorted(seller_ids, key=lambda seller_id: get_key(figures[seller_id]))
 
-    # Without a budget, a search of all sellers reads only the first ones of these two orders.
-    proxy_ids = sort_sellers(lambda x: -x.proxy_gain)[:_LEADER_COUNT]
-    candidates = Candidates(proxy_ids, _LEADER_COUNT, sort_sellers(lambda x: -x.solo.gain))
+    candidates = Candidates(sort_sellers(lambda x: -x.proxy_gain)[:_LEADER_COUNT])
     return {
         "search": search,
-        "search_of_all": value_mix(search_mixes(builder, candidates, request).shares),
+        "search_of_all": value_mix(search_best_mix(builder, candidates, _MAX_SELLER_COUNT).shares),
         "largest_first": apply_rule(sort_sellers(lambda x: -x.row_count)),
         "nearest_first": apply_rule(sort_sellers(lambda x: x.distance)),
     }

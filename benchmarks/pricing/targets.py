@@ -14,7 +14,6 @@ from lattice_exchange.exchange.settlement.model_selection import select_task_mod
 from lattice_exchange.protocol.api_quotes import PricePoint, add_gain
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.valuation import valuator
 from lattice_exchange.valuation.pricing import candidate_mixes
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.target_search import TargetSearch
@@ -78,10 +77,7 @@ class TaskBenchmark:
 
     def compare_enumeration(self) -> dict[str, object]:
         exact_search, points = self.create_search({}), self.search.list_price_points()
-        with (
-            patch.object(candidate_mixes, "MAX_ENUMERATED_SELLER_COUNT", MAX_SELLER_COUNT),
-            patch.object(valuator, "MAX_ENUMERATED_SELLER_COUNT", MAX_SELLER_COUNT),
-        ):
+        with patch.object(candidate_mixes, "MAX_ENUMERATED_SELLER_COUNT", MAX_SELLER_COUNT):
             exact = exact_search.list_price_points()
         excess_cents = [
             min(prices) - x.price_cents

@@ -335,15 +335,20 @@ def test_a_lower_cap_does_not_lower_the_reserve(market, task, monkeypatch):
 
 
 @pytest.mark.parametrize("margin", [0.5, 3.0, 100.0])
-def test_the_cap_is_the_highest_of_the_mix_and_of_each_seller(market, task, monkeypatch, margin):
+def test_the_cap_is_the_higher_of_the_mix_and_of_its_best_teacher(
+    market, task, monkeypatch, margin
+):
     session, seller_ids = Valuator(task).session, ["good", "shifted", "twin_site"]
     profiles = [market.profiles[seller_id] for seller_id in seller_ids]
-    estimates = [session.estimate_mix(profiles).estimate, *map(session.screen_seller, profiles)]
+    leader = max(profiles, key=session.get_teacher_gain)
+    estimates = [session.estimate_mix(profiles).estimate, session.screen_seller(leader)]
     monkeypatch.setattr(offers.OfferBuilder, "_measure_margin", lambda builder, profiles: margin)
 
     offer = offers.OfferBuilder(session, market, TARIFF).build_offer(dict.fromkeys(seller_ids, 1.0))
 
     assert offer.priced_gain == max(offers.compute_priced_gain(margin, x) for x in estimates)
+    solo_caps = [offers.compute_priced_gain(margin, session.screen_seller(x)) for x in profiles]
+    assert offer.priced_gain > max(solo_caps) - 0.5
 
 
 def test_naming_a_seller_that_harms_pooled_training_does_not_lower_the_cap(market, task):

@@ -80,7 +80,8 @@ class TargetSearch:
 
         Each is the result of its own score as the target, with or without its price as the budget.
         """
-        scores = {mix.score for mix in self._list_mixes(self._request, requirements)}
+        min_gains = replace(requirements, target_score=None)
+        scores = {mix.score for mix in self._list_mixes(self._request, min_gains)}
         offers = []
         while scores:
             scores.remove(score := min(scores))

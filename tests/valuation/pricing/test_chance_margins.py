@@ -103,7 +103,7 @@ def weak_seller_quotes():
             if profile.fingerprint.has_equal_class_means()
             and 4 < session.fusion.get_own_loss_reduction(profile) < 12
             and builder.fuse_sellers([profile]).gain > builder.unpriced_gain + 1.5
-            and session.get_seller_gain(profile) > 0.5
+            and session.get_mix_gain([profile]) > 0.5
         ]
     return quotes
 

@@ -8,7 +8,6 @@ import pytest
 
 from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.specs import DETECTION_METRICS, ModelSpec, OperatingPoint
-from lattice_exchange.valuation import valuator as valuator_module
 from lattice_exchange.valuation.pricing import candidate_mixes
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.target_search import TargetSearch
@@ -160,15 +159,15 @@ def test_budget_search_delivers_the_score_of_the_price_curve(market, valuator, s
 
 
 @pytest.fixture(scope="module")
-def missed_point_count(market):
+def curve_deficits(market):
+    """The points by which the curve of nine sellers is below each point of their enumeration."""
     larger = InProcessMarket(draw_records(120, 1), seed=1).add_evidence(**market.evidence)
     larger.add_sellers(s7=draw_records(3_000, 17, [1, 2, 3]), s8=draw_records(3_000, 18, [0, 3]))
-    request, missed_count = ValuationRequest(tuple(larger.evidence)), 0
+    request, deficits = ValuationRequest(tuple(larger.evidence)), []
 
     def list_price_points(valuator, enumerated_count):
         with pytest.MonkeyPatch.context() as monkeypatch:
-            for module in (candidate_mixes, valuator_module):
-                monkeypatch.setattr(module, "MAX_ENUMERATED_SELLER_COUNT", enumerated_count)
+            monkeypatch.setattr(candidate_mixes, "MAX_ENUMERATED_SELLER_COUNT", enumerated_count)
             search = TargetSearch(valuator, larger.snapshot, request, Tariff(), {}, {})
             return {(x.price_cents, x.delivered_score) for x in search.list_price_points()}
 
@@ -177,18 +176,22 @@ def missed_point_count(market):
         valuator = larger.create_valuator(
             TaskData(*rows, ModelSpec(), metric, operating_point=point)
         )
-        missed_count += len(list_price_points(valuator, 9) - list_price_points(valuator, 6))
-    return missed_count
+        points = list_price_points(valuator, 6)
+        for price_cents, score in list_price_points(valuator, 9):
+            scores = [y for x, y in points if x <= price_cents]
+            deficits += [score - max(scores)] if scores else []
+    return np.array(deficits)
 
 
-def test_curve_of_nine_sellers_has_most_points_of_their_enumeration(missed_point_count):
-    # Of about 110 points, five draws of the noise missed 4 to 17, and 32 to 51 with three rounds.
-    assert missed_point_count <= 34
+def test_curve_of_nine_sellers_is_near_their_enumeration(curve_deficits):
+    # The mean is 0.45. The enumeration also selects among 511 mixes by the noise of 600 rows.
+    assert np.mean(curve_deficits) <= 0.8
+    assert np.quantile(curve_deficits, 0.95) <= 2.0
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="only some mixes of 9 are priced")
-def test_curve_of_nine_sellers_has_every_point_of_their_enumeration(missed_point_count):
-    assert missed_point_count == 0
+def test_curve_of_nine_sellers_has_every_point_of_their_enumeration(curve_deficits):
+    assert max(curve_deficits) == 0
 
 
 def test_seventh_candidate_does_not_worsen_the_price_curve(market, valuator):

@@ -5,12 +5,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
     split_cents,
 )
-from lattice_exchange.valuation.pricing.search import estimate_selection_bias
+from lattice_exchange.valuation.pricing.selection_bias import estimate_selection_bias, score_halves
 from lattice_exchange.valuation.types import Tariff
 
 
@@ -55,15 +56,21 @@ def test_the_price_is_the_larger_of_tariff_and_reserve_for_any_line_count(
 
 def test_selection_bias_is_the_luck_among_equal_models_and_zero_for_a_clear_winner():
     rng = np.random.default_rng(0)
-    row_weights = np.full(2000, 1 / 2000)
     draws = [(rng.random((4, 2000)) < 0.7).astype(float) for _ in range(60)]
     expected = 100 * np.mean([draw.mean(axis=1).max() - 0.7 for draw in draws])
 
-    estimates = [estimate_selection_bias(draw, row_weights) for draw in draws]
+    scorer = Scorer.from_sorted_labels(np.zeros(2000, int), "accuracy")
+
+    def estimate_bias(outcomes):
+        return estimate_selection_bias(
+            [score_halves(scorer, np.array([x, 1 - x])) for x in outcomes]
+        )
+
+    estimates = list(map(estimate_bias, draws))
     draws[0][0] = 1
 
     assert np.mean(estimates) == pytest.approx(expected, rel=0.2)
-    assert estimate_selection_bias(draws[0], row_weights) == pytest.approx(0, abs=1e-6)
+    assert estimate_bias(draws[0]) == pytest.approx(0, abs=1e-6)
 
 
 def test_the_largest_mix_needs_few_evaluations():

@@ -59,8 +59,10 @@ def test_ranking_states_the_offer_of_each_sellers_quote(model):
     assert list(map(get_offer, ranking)) == list(map(get_offer, quotes))
 
 
-def test_empty_search_has_priced_the_sellers_beyond_the_first_page(monkeypatch):
-    monkeypatch.setattr("lattice_exchange.valuation.pricing.candidates.PAGE_SIZE", 2)
+def test_empty_search_has_priced_the_sellers_beyond_its_shortlist(monkeypatch):
+    counts = {"MAX_EXHAUSTIVE": 2, "_FUSED_LEADER": 2, "_POOLED_LEADER": 0, "_WEAKER": 0}
+    for name, count in counts.items():
+        monkeypatch.setattr(f"lattice_exchange.valuation.pricing.candidates.{name}_COUNT", count)
     features, labels = draw_records(1_800, 12)
     features += np.random.default_rng(0).normal(0.2, 0.7, features.shape)
     market = InProcessMarket(REFERENCE).add_sellers(

@@ -46,8 +46,8 @@ def test_search_of_a_large_market_without_gain_prices_the_runners_up_only(
     market, task, monkeypatch, runner_up_count
 ):
     monkeypatch.setattr(candidates, "MAX_EXHAUSTIVE_COUNT", 4)
-    monkeypatch.setattr(candidates, "PAGE_SIZE", 3)
-    monkeypatch.setattr(candidates, "_LEADER_COUNT", 1)
+    monkeypatch.setattr(candidates, "_FUSED_LEADER_COUNT", 1)
+    monkeypatch.setattr(candidates, "_POOLED_LEADER_COUNT", 1)
     monkeypatch.setattr(candidates, "_RUNNER_UP_COUNT", runner_up_count)
     monkeypatch.setattr(class_holders, "_MIN_ROW_RATIO", 1e9)  # Holders would be leaders too.
     monkeypatch.setattr(offers, "_MIN_PRICED_GAIN", 100)

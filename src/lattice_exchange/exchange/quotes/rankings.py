@@ -75,8 +75,7 @@ class RankingBuilder:
         for seller_ids in screening.iterate_rounds(leader_count):
             gains = await self._run_jobs(quote_jobs.screen_sellers, seller_ids)
             screening.gains.update(zip(seller_ids, gains, strict=True))
-        leader_ids = set(screening.select_leaders(leader_count))
-        stored_ids = [key for key in screening.select_stored_sellers() if key not in leader_ids]
+        stored_ids = screening.select_stored_sellers(leader_count)
         gains = await self._run_jobs(quote_jobs.screen_stored_tables, stored_ids)
         screening.ranked_gains.update(zip(stored_ids, gains, strict=True))
         return screening

@@ -97,7 +97,7 @@ class CandidateMixes:
         self._credited_ids = frozenset(candidates.credited_ids)
         self.seller_ids = self._credited_ids.union(candidates.leader_ids, candidates.weaker_ids)
         is_small = builder.free_fusion.logits.size <= _MAX_SMALL_LOGIT_COUNT
-        max_count = _MAX_SMALL_TASK_SELLER_COUNT if is_small else MAX_ENUMERATED_SELLER_COUNT
+        max_count = max(MAX_ENUMERATED_SELLER_COUNT, is_small * _MAX_SMALL_TASK_SELLER_COUNT)
         self._is_enumerated = len(self.seller_ids) <= max_count
         profiles = builder.get_profiles(self.seller_ids)
         self._proposer = MixProposer(builder.session, filter(builder.can_join_mix, profiles))

@@ -182,7 +182,7 @@ class OfferBuilder:
         """Return `select_sellers` for the part of `profiles` that is sold, which is a fixed point.
 
         Each seller adds fitted weights, whose optimism can exceed a small margin, and can harm
-        pooled training. So a mix that is not sold is halved, and at last each seller is tried alone.
+        pooled training. So an unsold mix is halved, and at last each seller is tried alone.
         """
         remaining = sorted(profiles, key=lambda profile: profile.seller_id)
         while len(remaining) > 1:

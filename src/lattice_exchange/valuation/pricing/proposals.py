@@ -95,7 +95,8 @@ class MixProposer:
             self._free_logits,
             ensemble.fit.class_counts.ravel(),
             self._terms,
-            *(np.fromiter(x, np.int64) for x in (members, others)),
+            np.fromiter(members, np.int64),
+            np.fromiter(others, np.int64),
             sample.labels,
             sample.accuracy_weights,
         )

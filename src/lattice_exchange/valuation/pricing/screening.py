@@ -31,8 +31,8 @@ _ROUND_SIZE, _ROUND_COUNT = 3, 2
 _BASE_SELLER_COUNT, _MAX_GROWTH_FACTOR = 400, 4.0
 _PROXY_PENALTY, _FEATURE_PENALTY = 0.01, 1.0
 _MAX_STANDARD_SCORE = 4.0
-# The extremes of a random sample of this size bound a further value with probability 39/41.
-_STORED_SAMPLE_COUNT = 40
+# The largest of a random sample of this size bounds a further value with probability 6/7.
+_STORED_SAMPLE_COUNT = 6
 
 
 class SoloGain(NamedTuple):
@@ -108,21 +108,20 @@ class Screening:
         shortlist_ratios = ratios[[self._indices[seller_id] for seller_id in shortlist_ids]]
         return [seller_ids[order[x]] for x in select_class_holders(ratios[order], shortlist_ratios)]
 
-    def select_stored_sellers(self) -> list[str]:
-        """Return the screened sellers with unproven rows, and a bounded sample of the others."""
+    def select_stored_sellers(self, leader_count: int = DEFAULT_EXACT_COUNT) -> list[str]:
+        """Return a bounded sample of the sellers with unproven rows, without the leaders."""
         features = self.features
         order = np.argsort(features.sample_keys, kind="stable")
         seller_ids = [features.seller_ids[x] for x in order[features.has_unproven_rows[order]]]
-        unscreened_ids = [key for key in seller_ids if key not in self.gains]
-        screened_ids = [key for key in seller_ids if key in self.gains]
-        return screened_ids + unscreened_ids[:_STORED_SAMPLE_COUNT]
+        leader_ids = self.select_leaders(leader_count)
+        return [key for key in seller_ids if key not in leader_ids][:_STORED_SAMPLE_COUNT]
 
     def approximate_gains(self) -> FloatArray:
         """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
 
         Each end of such an interval moves outwards by its largest leave-one-out error. That of a
         seller with unproven rows also spans its entry in `ranked_gains`. Without an entry, each
-        end moves outwards by the largest such move of an unscreened seller.
+        end moves outwards by the largest such move.
         """
         values, errors = self._fit_gains()
         values[:, 1] = np.minimum(values[:, 1] + errors[:, 1].min(), values[:, 0])
@@ -139,11 +138,10 @@ class Screening:
         upper_shifts = np.maximum(ranked[:, 2] - values[indices, 2], 0)
         values[indices, 1] += lower_shifts
         values[indices, 2] += upper_shifts
-        is_sampled = np.array([seller_id not in self.gains for seller_id in self.ranked_gains])
         is_unsampled = self.features.has_unproven_rows.copy()
         is_unsampled[indices] = False
-        values[is_unsampled, 1] += lower_shifts[is_sampled].min(initial=0)
-        values[is_unsampled, 2] += upper_shifts[is_sampled].max(initial=0)
+        values[is_unsampled, 1] += lower_shifts.min()
+        values[is_unsampled, 2] += upper_shifts.max()
 
     def _fit_gains(self) -> tuple[FloatArray, FloatArray]:
         """Return each seller's fitted `SoloGain`, and the leave-one-out errors of `gains`."""

@@ -13,7 +13,7 @@ from lattice_exchange.valuation.pricing.proposals import (
 )
 from lattice_exchange.valuation.pricing.selection_bias import estimate_selection_bias, score_halves
 
-# After a veto, a search repeats its selection among these shares of the sellers, best teachers first.
+# After a veto, the selection is repeated among these shares of the sellers with the best teachers.
 _POOLED_LEADER_SHARES = (0.5, 0.25)
 _MAX_RETRY_COUNT = 6
 # The best proposals and the best single sellers, among which the selection's bias is estimated.
@@ -42,9 +42,9 @@ def search_best_mix(
 ) -> SearchResult:
     """Return the first proposal that is sold. Usually that takes one estimate."""
     leaders = builder.get_profiles(candidates.leader_ids)
-    proposer, reasons = MixProposer(builder.session, filter(builder.can_join_mix, leaders)), {}
+    proposer = MixProposer(builder.session, filter(builder.can_join_mix, leaders))
     steps = sort_proposals(proposer.select_forward(proposer.profiles, max_seller_count))
-    singles = proposer.rank_sellers()
+    singles, reasons = proposer.rank_sellers(), dict[str, str]()
 
     def iterate_mixes() -> Iterator[SellerSet]:
         yield from (x.seller_ids for x in steps[:1])

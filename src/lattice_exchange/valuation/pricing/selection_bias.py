@@ -32,4 +32,5 @@ def estimate_selection_bias(half_scores: Sequence[FloatArray]) -> float:
 
 @functools.lru_cache(16)
 def _draw_signs(row_count: int) -> FloatArray:
-    return np.random.default_rng(0).choice(np.float32([-1, 1]), (row_count, _SPLIT_COUNT))
+    signs = np.array([-1, 1], np.float32)
+    return np.random.default_rng(0).choice(signs, (row_count, _SPLIT_COUNT))

@@ -147,9 +147,11 @@ async def test_search_names_a_stalled_seller_that_it_does_not_sell(market, monke
 
     async def search_sellers(best_id, seller_ids=None, **options):
         # The search sells `best_id`, whatever the sketches' noise.
-        result = SearchResult({best_id: 1.0}, 100, 0.0, {})
+        result = SearchResult({best_id: 1.0}, 0.0, {})
         lines = (ValuationLine(best_id, "", 1.0, 1.0, 100, 0),)
-        monkeypatch.setattr(Valuator, "_search_pages", lambda *_: result)
+        monkeypatch.setattr(
+            "lattice_exchange.valuation.valuator.search_best_mix", lambda *_: result
+        )
         monkeypatch.setattr(OfferBuilder, "build_offer", lambda *_, **__: None)
         monkeypatch.setattr(
             Valuator,
