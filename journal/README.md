@@ -137,3 +137,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of keys, approvals and events](access-review.md)
 - [Review of the packed profiles, the caches and the kernels](cache-review.md)
 - [Loosened bounds and deleted tests](loosened-tests.md)
+- [The fusion selects, and few mixes are estimated](fusion-selects.md)
