@@ -66,6 +66,12 @@ class NodeMetrics:
         self.quotes = Counter(
             "lattice_quotes", "Quotes issued.", ["status"], registry=self.registry
         )
+        self.predictions = Counter(
+            "lattice_market_predictions",
+            "Valuations, by whether the node's cache had predicted their inputs.",
+            ["outcome"],
+            registry=self.registry,
+        )
         self.worker_restarts = Counter(
             "lattice_worker_restarts", "Worker processes replaced.", registry=self.registry
         )

@@ -28,6 +28,11 @@ class CatalogueReader:
             store, keys.CATALOGUE_PREFIX, self._apply_changes, self._is_journaled
         )
 
+    @property
+    def cached_catalogue(self) -> Catalogue:
+        """The result of the latest read, which may be outdated."""
+        return self._catalogue
+
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
         await self._reader.require_usable_ledger()

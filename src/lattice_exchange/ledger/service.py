@@ -267,6 +267,10 @@ class Ledger(LedgerReader):
         """Return the commitments listed at one instant of this call. Callers share one read."""
         return await self._catalogue_reader.get_catalogue()
 
+    def get_cached_catalogue(self) -> Catalogue:
+        """Return the catalogue as of this node's latest read, which may be outdated."""
+        return self._catalogue_reader.cached_catalogue
+
     async def get_partial_catalogue(self) -> tuple[Catalogue, frozenset[str]]:
         """Return the catalogue without a primary, and the sellers for which it may be outdated."""
         return await self._catalogue_reader.get_partial_catalogue()

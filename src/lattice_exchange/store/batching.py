@@ -34,8 +34,10 @@ class Batcher(Generic[RequestT, ResultT]):
     """Passes queued requests to `process`, in at most `max_batch_count` concurrent batches.
 
     A request only joins a batch that starts after its submission, so batching preserves
-    linearizability. `process` returns one result for each request, in order. Batches start at
-    least `min_interval_seconds` apart, which trades latency for fewer round trips.
+    linearizability. `process` returns one result for each request, in order.
+
+    A request that finds no batch running starts one at once. Only if others queue behind it does
+    the next batch start `min_interval_seconds` later, which trades latency for fewer round trips.
     """
 
     def __init__(
@@ -84,7 +86,7 @@ class Batcher(Generic[RequestT, ResultT]):
             if batch := [item for item in items if not item.future.done()]:
                 await self._process_batch(batch)
             # Callers that submit again at once can then join the next batch.
-            await asyncio.sleep(max(next_start_time - time.monotonic(), 0))
+            await asyncio.sleep(max(next_start_time - time.monotonic(), 0) if self._queue else 0)
 
     async def _process_batch(self, batch: list[_Item[RequestT, ResultT]]) -> None:
         span = None
@@ -114,7 +116,7 @@ class Batcher(Generic[RequestT, ResultT]):
 
 
 class OverlappingBatcher(Batcher[RequestT, ResultT]):
-    """A `Batcher` whose next batch does not wait for the previous one."""
+    """A `Batcher` whose next batch waits at most `min_interval_seconds` for the previous one."""
 
     def __init__(
         self,
@@ -138,6 +140,7 @@ class OverlappingBatcher(Batcher[RequestT, ResultT]):
         task = asyncio.create_task(super()._process_batch(batch))
         self._batch_tasks.add(task)
         task.add_done_callback(self._batch_tasks.discard)
+        await asyncio.wait([task], timeout=self._min_interval_seconds)
 
 
 class CoalescedLookup(Batcher[str, ResultT]):

@@ -16,7 +16,7 @@ from lattice_exchange.exchange.http.endpoints import (
 )
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
-    require_requesting_key,
+    confirm_requesting_key,
 )
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import TASK_NODE_HEADER, Chunk, ChunkList, Page, StoredChunk
@@ -118,6 +118,7 @@ async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
     """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
     async with _admit_valuation(call, data.task_id) as buyer_id:
         if data.estimate == "simulated":
+            await confirm_requesting_key(call.services.directory)
             return await call.services.valuation_jobs.run_quote_job(buyer_id, data)
         return await call.services.valuations.create_quote(buyer_id, data)
 
@@ -147,18 +148,14 @@ async def get_quote(
 async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
     """Value each seller alone, in descending order of predicted gain."""
     async with _admit_valuation(call, data.task_id) as buyer_id:
-        ranking = await call.services.valuations.rank_sellers(buyer_id, data)
-        await require_requesting_key(call.services.directory)
-        return ranking
+        return await call.services.valuations.rank_sellers(buyer_id, data)
 
 
 @implement_route(api_routes.CREATE_PRICE_CURVE)
 async def create_price_curve(call: ApiCall, data: PriceCurveRequest) -> PriceCurve:
     """Return the best delivered score at each budget."""
     async with _admit_valuation(call, data.task_id) as buyer_id:
-        curve = await call.services.valuations.create_price_curve(buyer_id, data)
-        await require_requesting_key(call.services.directory)
-        return curve
+        return await call.services.valuations.create_price_curve(buyer_id, data)
 
 
 @implement_route(api_routes.SUBMIT_VALUATION)
@@ -170,8 +167,7 @@ async def submit_valuation(
     With `is_exact_mix`, a simulated quote's requirements select no subset of its `seller_ids`.
     """
     jobs = call.services.valuation_jobs
-    with bind_requesting_key(call.key_hash):
-        job = await jobs.submit_job(call.identity.party_id, data, is_exact_mix=is_exact_mix)
+    job = await jobs.submit_job(call.identity.party_id, data, is_exact_mix=is_exact_mix)
     return await _renew_job_quote(call, job)
 
 
@@ -185,8 +181,7 @@ async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
 @implement_route(api_routes.CANCEL_VALUATION)
 async def cancel_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     """Cancel one of the caller's jobs. A job that has finished keeps its result."""
-    with bind_requesting_key(call.key_hash):
-        job = await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
+    job = await call.services.valuation_jobs.cancel_job(call.identity.party_id, job_id)
     return await _renew_job_quote(call, job)
 
 
@@ -222,9 +217,17 @@ async def admit_buyer_request(
 
 @asynccontextmanager
 async def _admit_valuation(call: ApiCall, task_id: str) -> AsyncIterator[str]:
+    """Let no result or final refusal leave the context before the key is confirmed."""
+    directory = call.services.directory
     try:
         async with admit_buyer_request(call) as buyer_id:
-            yield buyer_id
+            try:
+                yield buyer_id
+            except LatticeError as error:
+                if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.RATE_LIMITED):
+                    await confirm_requesting_key(directory)
+                raise
+            await confirm_requesting_key(directory)
     finally:
         _report_task_node(call, task_id)
 

@@ -120,8 +120,9 @@ class _QuoteStream:
     ) -> SignedDocument:
         data = decode_json_body(bytes(request.body), QuoteRequest)
         with self._admission.admit_valuation(self._buyer_id, data.task_id):
-            directory = self._services.directory
-            identity = await authorize_key(self._api_key, directory, CREATE_QUOTE.access)
+            identity = await authorize_key(
+                self._api_key, self._services.directory, CREATE_QUOTE.access, accepts_cache=True
+            )
             call = ApiCall(self._services, identity, headers, self._api_key)
             signed: SignedDocument = await create_quote.handler(call, data)
             return signed

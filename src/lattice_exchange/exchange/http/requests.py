@@ -1,6 +1,11 @@
-"""Authentication and decoding. A request is authenticated before and after its body is read."""
+"""Authentication and decoding.
+
+A key is checked against a majority of the store once, before the request's body is read. Only for
+a valuation is that check left to the handler: see `requesting_key`.
+"""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -8,6 +13,7 @@ from litestar import Request
 from litestar.connection import ASGIConnection
 from litestar.types import Scope
 
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api import Identity
@@ -47,7 +53,12 @@ class TypedRequest(Request[Any, Any, Any]):
     async def json(self) -> Any:
         """Decode a JSON body."""
         body_type = self.route_handler.opt["route"].request_type
-        return decode_json_body(await self._read_authorized_body(), body_type)
+        try:
+            return decode_json_body(await self._read_authorized_body(), body_type)
+        except LatticeError:
+            if is_valuation_request(self.scope):
+                await self.state.authorize_caller()
+            raise
 
     async def msgpack(self) -> Any:
         """Decode a MessagePack body."""
@@ -57,12 +68,12 @@ class TypedRequest(Request[Any, Any, Any]):
         )
 
     async def _read_authorized_body(self) -> bytes:
-        """A key can be replaced, suspended or revoked while the body is in transit."""
+        """A slow body does not keep a key valid whose revocation this node has learnt of."""
         get_limit = self.state.get("get_max_body_bytes")
         with start_span("client.body", "remote"):
             body = await (self.body() if get_limit is None else self._read_body(await get_limit()))
         if (authorize_caller := self.state.get("authorize_caller")) is not None:
-            await authorize_caller()
+            await authorize_caller(accepts_cache=True)
         return body
 
     async def _read_body(self, max_bytes: int) -> bytes:
@@ -139,22 +150,34 @@ async def authorize_request(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
 
-    async def authorize_caller() -> Identity:
+    async def authorize_caller(*, accepts_cache: bool = False) -> Identity:
         try:
-            return await authorize_key(api_key, directory, access)
+            return await authorize_key(api_key, directory, access, accepts_cache=accepts_cache)
         except LatticeError as refusal:
             if record_refusal is not None and refusal.code is ErrorCode.FORBIDDEN:
                 await record_refusal(refusal)
             raise
 
     connection.state.api_key, connection.state.authorize_caller = api_key, authorize_caller
-    connection.scope["user"] = await authorize_caller()
+    is_valuation = is_valuation_request(connection.scope)
+    connection.scope["user"] = await authorize_caller(accepts_cache=is_valuation)
 
 
-async def authorize_key(api_key: str, directory: Directory, access: Access) -> Identity:
-    """Return the owner of `api_key`, or raise unless it has `access`."""
+async def authorize_key(
+    api_key: str, directory: Directory, access: Access, *, accepts_cache: bool = False
+) -> Identity:
+    """Return the owner of `api_key`, or raise unless it has `access`.
+
+    With `accepts_cache`, only a refusal needs a read of the store.
+    """
+    if accepts_cache:
+        with suppress(LatticeError):
+            return _require_access(directory.require_cached_identity(hash_secret(api_key)), access)
     with start_span("authentication"):
-        identity = await directory.authenticate_key(api_key)
+        return _require_access(await directory.authenticate_key(api_key), access)
+
+
+def _require_access(identity: Identity, access: Access) -> Identity:
     set_request_attributes(party_id=identity.party_id)
     access.require_identity(identity)
     return identity

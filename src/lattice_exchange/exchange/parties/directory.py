@@ -330,6 +330,10 @@ class Directory:
                 await self._ledger.require_usable_ledger()
             return OPERATOR_IDENTITY
         await self.refresh_for_key(key_hash)
+        return self.require_cached_identity(key_hash)
+
+    def require_cached_identity(self, key_hash: str) -> Identity:
+        """Like `authenticate_key_hash`, as of this node's latest read. It may miss a revocation."""
         if (identity := self.find_identity(key_hash)) is None:
             raise _build_key_error()
         if identity.role != "operator":

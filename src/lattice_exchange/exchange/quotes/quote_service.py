@@ -1,10 +1,9 @@
 """The main job: a valuation request becomes a signed quote."""
 
-import asyncio
 import math
 import os
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -14,8 +13,8 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.parties.requesting_key import require_requesting_key
 from lattice_exchange.exchange.quotes import quote_jobs, target_jobs
+from lattice_exchange.exchange.quotes.market_reader import MarketReader, MarketView
 from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.rankings import RankingBuilder
@@ -23,7 +22,6 @@ from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, S
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
     PriceCurve,
@@ -40,7 +38,7 @@ from lattice_exchange.protocol.api_quotes import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.store.base import MarketClock, StoreError
+from lattice_exchange.store.base import MarketClock
 from lattice_exchange.tracing.spans import start_span
 from lattice_exchange.valuation.pricing.requirements import Requirements
 from lattice_exchange.valuation.pricing.screening import MAX_EXHAUSTIVE_COUNT
@@ -82,9 +80,8 @@ class QuoteService:
     signer: NodeSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
-    ledger: LedgerReader
+    market: MarketReader
     clock: MarketClock
-    find_purchased_score: Callable[[str, str], Awaitable[float | None]]
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value a request for the fast estimate, and return the signed quote once it is stored."""
@@ -101,54 +98,43 @@ class QuoteService:
         with start_span("quote.task"):
             cached = await self.tasks.load_task(buyer_id, request.task_id)
         validate_estimate(request, cached.task)
-        with start_span("quote.selection"):
-            selection, credit = await asyncio.gather(
-                self.selector.select_sellers(
-                    buyer_id,
-                    request.seller_ids,
-                    request.excluded_seller_ids,
-                    require_all=request.require_all,
-                    schema_version=cached.task.get_schema_version(),
-                ),
-                self.ledger.get_credit(buyer_id),
-            )
-        tariff = self._get_tariff()
-        valuation = await self._value_selection(
-            cached, request, selection, credit.cents_by_seller, tariff, is_exact_mix
+
+        async def value_market(view: MarketView) -> tuple[SellerSelection, Valuation]:
+            selection: SellerSelection | None = view.selection
+            while selection is not None:
+                valuation = await self._value_selection(
+                    cached, request, selection, view.credits, view.tariff, is_exact_mix
+                )
+                valued, decided_ids = selection, _collect_decided_ids(valuation)
+                selection = self.selector.omit_stalled_sellers(selection, decided_ids)
+            return valued, valuation
+
+        view, (selection, valuation) = await self.market.run_valuation(
+            cached.task,
+            value_market,
+            request.seller_ids,
+            request.excluded_seller_ids,
+            require_all=request.require_all,
         )
-        while reduced_selection := self.selector.omit_stalled_sellers(
-            selection, _collect_decided_ids(valuation)
-        ):
-            selection = reduced_selection
-            valuation = await self._value_selection(
-                cached, request, selection, credit.cents_by_seller, tariff, is_exact_mix
-            )
-        purchased_score = None
-        if valuation.lines and credit.cents_by_seller:  # Without credit it has only free models.
-            purchased_score = await self.find_purchased_score(buyer_id, request.task_id)
-        return QuoteDraft(cached, request, valuation, selection, tariff, purchased_score)
+        # Without credit, the buyer has only free models.
+        purchased_score = view.purchased_score if valuation.lines and view.credits else None
+        return QuoteDraft(cached, request, valuation, selection, view.tariff, purchased_score)
 
     async def create_price_curve(self, buyer_id: str, request: PriceCurveRequest) -> PriceCurve:
         """Find the best delivered score at each budget."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection, credit = await asyncio.gather(
-            self.selector.select_sellers(
-                buyer_id,
-                request.seller_ids,
-                request.excluded_seller_ids,
-                schema_version=cached.task.get_schema_version(),
-            ),
-            self.ledger.get_credit(buyer_id),
-        )
-        valuation, points = await self._search_targets(
-            cached, request, selection, credit.cents_by_seller, self._get_tariff()
+        view, (valuation, points) = await self.market.run_valuation(
+            cached.task,
+            lambda x: self._search_targets(cached, request, x.selection, x.credits, x.tariff),
+            request.seller_ids,
+            request.excluded_seller_ids,
         )
         return PriceCurve(
             request.task_id,
             _find_current_score(cached.task, valuation),
             add_gain(valuation.baseline_score, valuation.free_alternative.gain),
             points,
-            selection.omitted,
+            view.selection.omitted,
             _find_substitute_model(cached.task),
         )
 
@@ -161,38 +147,26 @@ class QuoteService:
             quote = replace(quote, improvement=quote.compare_score(draft.purchased_score))
         signed = self.signer.sign_document(quote)
         with start_span("quote.storage"):
-            await require_requesting_key(self.directory)
             await self.quote_store.save_quote(quote, signed)
-            try:  # A write without a primary has no condition, and the node may have paused.
-                await require_requesting_key(self.directory)
-            except LatticeError as error:
-                if not isinstance(error, StoreError):
-                    await self.quote_store.delete_unsold_quote(quote)
-                raise
         self.metrics.quotes.labels(quote.status).inc()
         return signed
 
     async def rank_sellers(self, buyer_id: str, request: RankingRequest) -> Ranking:
         """Value each available seller alone."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection, credit = await asyncio.gather(
-            self.selector.select_sellers(
-                buyer_id, request.seller_ids, schema_version=cached.task.get_schema_version()
+        view, (sellers, first) = await self.market.run_valuation(
+            cached.task,
+            lambda x: RankingBuilder(self.workers, cached, x.selection).build_entries(
+                request.exact_count, x.tariff, x.credits, x.min_prices
             ),
-            self.ledger.get_credit(buyer_id),
-        )
-        sellers, first = await RankingBuilder(self.workers, cached, selection).build_entries(
-            request.exact_count,
-            self._get_tariff(),
-            credit.cents_by_seller,
-            self.selector.get_min_prices(),
+            request.seller_ids,
         )
         baseline_score = first.baseline_score
         return Ranking(
             request.task_id,
             baseline_score,
             sellers,
-            selection.omitted,
+            view.selection.omitted,
             current_score=_find_current_score(cached.task, first),
             free_score=add_gain(baseline_score, first.free_alternative.gain),
             ranked_model=_find_substitute_model(cached.task),
@@ -252,10 +226,6 @@ class QuoteService:
             and self.clock() - cached.task.created_at < _NEW_TASK_SECONDS
             and not self.workers.has_valued_task(os.fspath(cached.file))
         )
-
-    def _get_tariff(self) -> Tariff:
-        settings = self.directory.settings
-        return Tariff(settings.cents_per_point, settings.reserve_share)
 
     async def _search_targets(
         self,

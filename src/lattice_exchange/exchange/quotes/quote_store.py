@@ -29,15 +29,6 @@ class QuoteStore:
             # A quote that was stored but not returned has no effect, so a retry is always safe.
             raise LatticeError(ErrorCode.UNAVAILABLE, error.message) from error
 
-    async def delete_unsold_quote(self, quote: Quote) -> None:
-        """Undo `save_quote`, unless another key has listed and paid the quote since."""
-        key = _build_prefix(quote.buyer_id) + quote.quote_id
-        await self._store.flush_insertions(key)
-        if (document := await self._store.get_document(key)) and document.expires_at is not None:
-            await self._store.write_documents(
-                deletes=[key], expected_revisions={key: document.revision}
-            )
-
     async def retain_quote(self, signed: SignedDocument) -> None:
         """Keep a verified quote permanently, because it was sold."""
         quote = decode_document(signed, Quote)

@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
 from itertools import filterfalse
 
 from lattice_exchange.exchange.errors import UnconfirmedSellerError
@@ -21,6 +20,9 @@ from lattice_exchange.protocol.api_quotes import OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.omission_reasons import UNCONFIRMED_REASONS
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
+
+PartialCatalogue = tuple[Catalogue, frozenset[str]]
+"""The result of `Ledger.get_partial_catalogue`."""
 
 _EVIDENCE_PENDING = "evidence_pending"
 _OTHER_SCHEMA = "other_schema"
@@ -110,10 +112,12 @@ class SellerSelector:
         *,
         require_all: bool = False,
         schema_version: int = FIRST_SCHEMA_VERSION,
+        catalogue: PartialCatalogue | None = None,
     ) -> SellerSelection:
         """Split `seller_ids`, or all sellers of the schema if None, into available and omitted.
 
         The catalogue read is linearizable, so a node on a minority side raises `unavailable`.
+        A caller that has made that read during its request passes the `catalogue`.
         It waits for no seller and no election, only for this node to cache a new commitment.
 
         Raises:
@@ -121,20 +125,44 @@ class SellerSelector:
                 if the node cannot know yet whether a seller is connected.
         """
         cache = self._caches.get_cache(schema_version)
-        split_sellers = partial(
-            self._split_sellers, buyer_id, seller_ids, excluded_ids, schema_version
-        )
-        snapshot = cache.snapshot or await cache.refresh_snapshot()
-        selection = await split_sellers(snapshot)
+
+        async def split_sellers(known: PartialCatalogue | None) -> SellerSelection:
+            current = known or await self._ledger.get_partial_catalogue()
+            await self.refresh_presence()  # The read may have waited for a partition to heal.
+            return self._split_sellers(
+                buyer_id, seller_ids, excluded_ids, schema_version, snapshot, current
+            )
+
+        if (cached_snapshot := cache.snapshot) is None:
+            catalogue = None  # It would be older than the snapshot.
+        snapshot = cached_snapshot or await cache.refresh_snapshot()
+        selection = await split_sellers(catalogue)
         is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
         if is_pending and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
                     snapshot = await cache.refresh_snapshot()
-            selection = await split_sellers(snapshot)
+            selection = await split_sellers(None)
         if not selection.available_ids:
             raise selection.build_refusal(require_all=require_all)
         return selection
+
+    def predict_selection(
+        self,
+        buyer_id: str,
+        seller_ids: Sequence[str] | None,
+        excluded_ids: Set[str],
+        schema_version: int,
+    ) -> SellerSelection | None:
+        """Return what `select_sellers` will if nothing has changed, or None if it may refuse."""
+        if (snapshot := self._caches.get_cache(schema_version).snapshot) is not None:
+            catalogue = self._ledger.get_cached_catalogue(), frozenset[str]()
+            with suppress(LatticeError):
+                selection = self._split_sellers(
+                    buyer_id, seller_ids, excluded_ids, schema_version, snapshot, catalogue
+                )
+                return selection if selection.available_ids else None
+        return None
 
     def omit_stalled_sellers(
         self, selection: SellerSelection, exempt_ids: Set[str]
@@ -225,16 +253,16 @@ class SellerSelector:
             and self._evidence.find_commitment(listing.commitment_id) is not None
         )
 
-    async def _split_sellers(
+    def _split_sellers(
         self,
         buyer_id: str,
         seller_ids: Sequence[str] | None,
         excluded_ids: Set[str],
         schema_version: int,
         snapshot: MarketSnapshot,
+        partial_catalogue: PartialCatalogue,
     ) -> SellerSelection:
-        catalogue, changing_ids = await self._ledger.get_partial_catalogue()
-        await self.refresh_presence()  # The catalogue read may have waited for a partition to heal.
+        catalogue, changing_ids = partial_catalogue
 
         def find_reason(seller_id: str) -> str | None:
             listing = catalogue.listings.get(seller_id)

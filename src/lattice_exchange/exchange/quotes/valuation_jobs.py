@@ -15,8 +15,6 @@ from lattice_exchange.exchange.failure_backoff import MAX_OUTAGE_SECONDS, Failur
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
-    read_key_condition,
-    require_requesting_key,
 )
 from lattice_exchange.exchange.quotes.quote_service import (
     QuoteService,
@@ -117,9 +115,8 @@ class ValuationJobService:
             ]
             async with self._submission_locks[buyer_id, request.is_simulated]:
                 await self._check_pending_counts(buyer_id, request)
-                condition = await read_key_condition(self._quotes.directory, buyer_id)
                 if await self._store.write_documents(
-                    puts, expected_revisions={_JOB_PREFIX + name: None, **condition}
+                    puts, expected_revisions={_JOB_PREFIX + name: None}
                 ):
                     is_simulated = request.is_simulated
                     with bind_requesting_key(None):  # An accepted job belongs to the buyer.
@@ -153,12 +150,10 @@ class ValuationJobService:
             while job.status == "pending":
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 job = await self.get_job(buyer_id, job.job_id)
-                await require_requesting_key(self._quotes.directory)
         finally:
             if job.status == "pending":
                 job_id = job.job_id
-                with bind_requesting_key(None):
-                    self._cancellations.start_task(job_id, self.cancel_job, buyer_id, job_id)
+                self._cancellations.start_task(job_id, self.cancel_job, buyer_id, job_id)
         if job.quote is None:
             error = job.error or ErrorResponse(ErrorCode.INTERNAL_ERROR, "the job has no result")
             raise LatticeError(error.code, error.message)
@@ -271,8 +266,6 @@ class ValuationJobService:
         key, is_final = _JOB_PREFIX + name, job.status != "pending"
         while document := await self._store.get_document(key):
             record = document.decode(_JobRecord)
-            directory = self._quotes.directory
-            condition = await read_key_condition(directory, record.buyer_id)
             updated = replace(record, job=job, outage=outage)
             if record.job.status != "pending" or record == updated:
                 return record.job
@@ -280,7 +273,7 @@ class ValuationJobService:
             if await self._store.write_documents(
                 [Put(key, msgspec.msgpack.encode(updated), purge_at)],
                 [PENDING_PREFIX + name] if is_final else [],
-                expected_revisions={key: document.revision, **condition},
+                expected_revisions={key: document.revision},
                 fence=fence,
             ):
                 return job

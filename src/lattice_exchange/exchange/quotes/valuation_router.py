@@ -11,9 +11,11 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.parties.requesting_key import (
     bind_requesting_key,
+    confirm_requesting_key,
     get_requesting_key_hash,
 )
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
@@ -41,7 +43,7 @@ _MAX_OWNER_ATTEMPT_COUNT = 3
 
 
 class _Call(msgspec.Struct, Generic[RequestT], frozen=True):
-    """An authenticated request, which has been forwarded `hop_count` times."""
+    """A request that has been forwarded `hop_count` times. Whoever values it checks its key."""
 
     buyer_id: str
     request: RequestT
@@ -111,15 +113,21 @@ class ValuationRouter:
         )
 
         async def route_call(call: _Call[RequestT]) -> ResultT:
-            reply = None if call.is_for_replica else await self._forward_call(method, call)
+            if call.is_for_replica:
+                reply = None
+            elif call.hop_count or self._owners.get_cached_owner(call.key) == self._peers.own_url:
+                reply = await self._forward_call(method, call)
+            else:  # A node without a majority must not answer, even with another node's result.
+                confirmation = confirm_requesting_key(self._quotes.directory)
+                reply, _ = await gather_or_cancel([self._forward_call(method, call), confirmation])
             result = reply.result if reply else await run_locally(call.buyer_id, call.request)
             if not reply and self._owners.get_cached_owner(call.key) == self._peers.own_url:
                 self._standbys.renew_standby(call.key)
             return result
 
         async def serve_call(call: _Call[RequestT]) -> _Reply[ResultT]:
-            # Like authentication, this makes the settings and the sellers' records current.
-            await self._quotes.directory.refresh_for_key(call.key_hash)
+            if self._quotes.directory.get_party(call.buyer_id) is None:
+                await self._quotes.directory.refresh_for_key(call.key_hash)
             with (
                 self._admission.admit_valuation(*call.key, is_ranking=result_type is Ranking),
                 bind_requesting_key(call.key_hash),

@@ -2,6 +2,7 @@
 
 from lattice_exchange.exchange.background import run_on_change
 from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.quotes.market_reader import MarketReader
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.simulated_quotes import SimulatedQuoteService
@@ -30,9 +31,14 @@ class QuoteServices(TaskServices):
             workers=self.workers,
             signer=self.signer,
             quote_store=self.quotes,
-            ledger=self.ledger,
             metrics=self.metrics,
-            find_purchased_score=PurchaseStore(store).find_purchased_score,
+            market=MarketReader(
+                self.directory,
+                self.ledger,
+                self.selector,
+                self.metrics,
+                PurchaseStore(store).find_purchased_score,
+            ),
         )
         self.valuations = ValuationRouter(
             self.quote_service, self.peers, self.owners, self.admission

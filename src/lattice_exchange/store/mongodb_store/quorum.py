@@ -33,7 +33,7 @@ from lattice_exchange.store.settings import MongoConfig
 T = TypeVar("T")
 
 _MIN_HEDGE_DELAY_SECONDS = 0.2
-# A node sends one query to two replicas at most this often, whatever its rate of quotes.
+# While reads queue, a node sends one query to two replicas this often.
 _READ_INTERVAL_SECONDS = 0.03
 _MAX_READ_BATCH_SIZE = 2000
 _MAX_CACHED_DOCUMENT_COUNT = 10_000

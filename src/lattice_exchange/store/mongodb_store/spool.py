@@ -29,7 +29,8 @@ from lattice_exchange.store.mongodb_store.rows import build_prefix_filter, decod
 Rows = list[BsonDocument]
 
 _MAX_BATCH_SIZE = 1000
-_WRITE_INTERVAL_SECONDS = 0.015
+# A replicated write costs the replicas much the same whatever its size.
+_WRITE_INTERVAL_SECONDS = 0.03
 _MIN_HEDGE_DELAY_SECONDS = 0.2
 _DELETION_INTERVAL_SECONDS = 0.2
 

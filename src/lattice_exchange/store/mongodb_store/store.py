@@ -87,8 +87,6 @@ _MAX_BATCH_SIZE = 1000
 # Each linearizable read makes the primary replicate a no-op, so further ones wait and share one.
 _MAX_READ_BATCH_COUNT = 2
 _MIN_CONNECTION_COUNT = 12
-# A replicated write costs the replicas much the same whatever its size.
-_INSERTION_INTERVAL_SECONDS = 0.04
 
 
 class _RevisionMismatchError(Exception):
@@ -131,11 +129,7 @@ class MongoStore(Store):
             max_batch_size=_MAX_BATCH_SIZE,
             max_batch_count=_MAX_READ_BATCH_COUNT,
         )
-        self._insertions = Batcher(
-            self._insert_rows,
-            max_batch_size=_MAX_BATCH_SIZE,
-            min_interval_seconds=_INSERTION_INTERVAL_SECONDS,
-        )
+        self._insertions = Batcher(self._insert_rows, max_batch_size=_MAX_BATCH_SIZE)
         self._spool = Spool(self._replicas, self._insertions.submit_request)
 
     async def get_many(
