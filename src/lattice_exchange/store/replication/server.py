@@ -56,7 +56,7 @@ _NOT_YET_INITIALIZED = 94
 _SERVER_PARAMETERS = {
     # A secondary collects entries for this long, and then writes and acknowledges them at once.
     # It trades latency for processor time. See journal/store-reads.md.
-    "oplogBatchDelayMillis": 10,
+    "oplogBatchDelayMillis": 0,
     # Bounds how long a paused or dead exchange node blocks the documents of its transaction.
     "transactionLifetimeLimitSeconds": 3,
     # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
