@@ -15,7 +15,12 @@ from types import SimpleNamespace
 from unittest import mock
 
 from lattice_exchange.client.network import health
-from lattice_exchange.exchange.background import get_loop_time, run_in_background, run_periodically
+from lattice_exchange.exchange.background import (
+    gather_or_cancel,
+    get_loop_time,
+    run_in_background,
+    run_periodically,
+)
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -170,11 +175,10 @@ class SimulatedNode:
         self.owners.claim_task((buyer_id, task_id))
 
     async def request_valuation(self, method_name, buyer_id, request):
-        """Admit, authenticate and route a client's request."""
+        """Admit and route a client's request."""
         with self.admission.admit_valuation(
             buyer_id, request.task_id, is_ranking=method_name == "rank_sellers"
         ):
-            await self.require_majority()
             return await getattr(self.router, method_name)(buyer_id, request)
 
     async def create_quote(self, buyer_id, request):
@@ -184,11 +188,13 @@ class SimulatedNode:
             raise self.quote_error
         cold_seconds = costs.cold_seconds * 0.5 ** self.quote_counts[key]
         self.quote_counts[key] += 1
-        await self.pool.run_for_buyer(*key, id, costs.quote_seconds + cold_seconds)
+        valuation = self.pool.run_for_buyer(*key, id, costs.quote_seconds + cold_seconds)
+        await gather_or_cancel([valuation, self.require_majority()])
         return SignedDocument(self.url, b"", "")
 
     async def rank_sellers(self, buyer_id, request):
         await self.load_task(buyer_id, request.task_id)
+        await self.require_majority()
         seconds = self.cluster.costs.ranking_seconds / RANKING_JOB_COUNT
         run_job = partial(self.pool.run_for_buyer, is_bulk=True, wait=RequestWait())
         for _ in range(RANKING_JOB_COUNT):
@@ -213,8 +219,13 @@ class SimulatedNode:
     def get_quota(self, _buyer_id):
         return Quota()
 
+    def get_party(self, party_id):
+        return party_id
+
     async def refresh_for_key(self, _):
         await self.require_majority()
+
+    authenticate_key_hash = refresh_for_key
 
     async def require_majority(self):
         await asyncio.sleep(self.store_seconds)

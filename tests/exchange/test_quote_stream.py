@@ -16,6 +16,7 @@ from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
 from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.placement.admission import ValuationAdmission
 from lattice_exchange.exchange.traces.recorder import TraceRecorder
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -74,6 +75,12 @@ class StreamingNode:
         if api_key not in self.parties:
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "revoked")
         return Identity("buyer", "b")
+
+    def require_cached_identity(self, _key_hash):
+        return Identity("buyer", "b")
+
+    async def authenticate_key_hash(self, key_hash):
+        return await self.authenticate_key("key" if key_hash == hash_secret("key") else "")
 
     async def create_quote(self, _buyer_id, request):
         if request.task_id == "held":

@@ -1,4 +1,5 @@
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -104,6 +105,32 @@ async def test_blocked_batch_does_not_delay_the_next_overlapping_one():
     await batcher.close()
     with pytest.raises(asyncio.CancelledError):
         await blocked
+
+
+@pytest.mark.parametrize("batcher_type", [partial(Batcher, max_batch_size=9), OverlappingBatcher])
+async def test_only_requests_that_queue_wait_for_the_interval(batcher_type):
+    processor = GatedProcessor()
+    batcher = batcher_type(processor, min_interval_seconds=3_600)
+    processor.gate.set()
+    for request in range(2):
+        assert await batcher.submit_request(request) == 2 * request
+        await yield_to_tasks()
+
+    processor.gate.clear()
+    running = asyncio.create_task(batcher.submit_request(2))
+    await yield_to_tasks()
+    queued = asyncio.create_task(batcher.submit_request(3))
+    processor.gate.set()
+    await running
+    await yield_to_tasks()
+
+    assert (processor.batches, queued.done()) == ([[0], [1], [2]], False)
+    await batcher.close()
+
+
+async def yield_to_tasks():
+    for _ in range(10):
+        await asyncio.sleep(0)
 
 
 async def test_requests_beyond_the_concurrent_batches_share_the_next_one():

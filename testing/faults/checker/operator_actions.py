@@ -1,7 +1,8 @@
 """Suspensions, revocations, pauses and new API keys apply on every node before their call returns.
 
 They are not in the statements, so each is checked as a register: against the period of a call, or
-the period in which a journal entry can have applied.
+the period in which a journal entry can have applied. So a request that overlaps a revocation may
+succeed, but one that starts after it may not, and no funds move after it.
 """
 
 import math

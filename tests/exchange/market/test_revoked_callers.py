@@ -16,7 +16,6 @@ from lattice_exchange.exchange.http import (
 )
 from lattice_exchange.exchange.http.seller_routes import review_audit
 from lattice_exchange.exchange.parties.directory import LOG_PREFIX
-from lattice_exchange.exchange.quotes.valuation_jobs import _JOB_PREFIX
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_access import ApiKeyRequest
@@ -33,7 +32,6 @@ from lattice_exchange.protocol.api_quotes import (
     Quote,
     QuoteRequest,
     TaskRequest,
-    ValuationJobRequest,
 )
 from lattice_exchange.protocol.api_signing import KeyActivation, RootStatement
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
@@ -238,24 +236,6 @@ async def call_during_revocation(market, hold, endpoint, data, revoked_name="cle
 
 
 @pytest.mark.parametrize("revoked_name", ["clerk", "other"])
-@pytest.mark.parametrize("name", ["create_task", "submit_valuation"])
-@run_with_market(node_count=2)
-async def test_task_or_valuation_is_stored_only_with_a_valid_key(market, name, revoked_name):
-    held_node, data = market.nodes[0], build_task_request()
-    hold, prefix = hold_first_call(held_node.tasks, "create_task"), "task/"
-    if name == "submit_valuation":
-        task = await held_node.tasks.create_task(BUYER_ID, data)
-        data = ValuationJobRequest("job", QuoteRequest(task.task_id, max_seller_count=1))
-        hold, prefix = hold_first_call(held_node.valuation_jobs, "submit_job"), _JOB_PREFIX
-
-    endpoint = getattr(buyer_routes, name)
-    is_refused = await call_during_revocation(market, hold, endpoint, data, revoked_name)
-
-    assert is_refused == (revoked_name == "clerk")
-    assert bool(await held_node.store.scan_documents(prefix)) != is_refused
-
-
-@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
 @run_with_market(node_count=2)
 async def test_quote_is_stored_only_with_a_valid_key(market, revoked_name):
     owner = market.nodes[0]
@@ -269,43 +249,6 @@ async def test_quote_is_stored_only_with_a_valid_key(market, revoked_name):
 
     assert is_refused == (revoked_name == "clerk")
     assert bool((await owner.quotes.list_quotes(BUYER_ID, None, 1)).items) != is_refused
-
-
-@run_with_market(node_count=2)
-async def test_task_is_not_stored_if_its_node_pauses_after_the_last_check(market):
-    hold = hold_first_call(market.nodes[0].tasks._task_store, "commit_task")
-
-    assert await call_during_revocation(
-        market, hold, buyer_routes.create_task, build_task_request()
-    )
-
-
-def hold_write(store, prefix):
-    return hold_first_call(
-        store, "write_documents", lambda puts=(), *_: any(x.key.startswith(prefix) for x in puts)
-    )
-
-
-@pytest.mark.parametrize("revoked_name", ["clerk", "other"])
-@pytest.mark.parametrize("prefix", ["task/", "quote/", _JOB_PREFIX])
-@run_with_market(node_count=2)
-async def test_write_that_reaches_the_store_after_the_revocation_leaves_nothing(
-    market, prefix, revoked_name
-):
-    node, endpoint, data = market.nodes[0], buyer_routes.create_task, build_task_request()
-    if prefix != "task/":
-        await market.add_listed_seller()
-        task = await node.tasks.create_task(BUYER_ID, data)
-        await node.market_caches.get_cache().refresh_snapshot()
-        endpoint, data = buyer_routes.create_quote, QuoteRequest(task.task_id, max_seller_count=1)
-    if prefix == _JOB_PREFIX:
-        endpoint, data = buyer_routes.submit_valuation, ValuationJobRequest("job", data)
-
-    hold = hold_write(node.store, prefix)
-    is_refused = await call_during_revocation(market, hold, endpoint, data, revoked_name)
-
-    assert is_refused == (revoked_name == "clerk")
-    assert bool(await node.store.scan_documents(prefix)) != is_refused
 
 
 @run_with_market()

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.exchange.quotes import quote_jobs
+from lattice_exchange.exchange.quotes.market_reader import MarketView
 from lattice_exchange.exchange.quotes.mix_preparation import prepare_mix
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelection
@@ -93,19 +94,18 @@ def rank_sellers(market, monkeypatch):
         snapshot = MagicMock(blocks=market.snapshot.blocks, listings=listings)
         snapshot.run_with_profiles = lambda _seller_ids, run_job: run_job()
         selection = SellerSelection(snapshot, tuple(sorted(market.evidence)), [])
-        unused_names = "directory", "schemas", "signer", "quote_store", "metrics"
+        view = MarketView(selection, {}, Tariff(), {})
+
+        async def run_valuation(_task, value_market, _seller_ids):
+            return view, await value_market(view)
+
         service = QuoteService(
-            **dict.fromkeys(unused_names, MagicMock(settings=Tariff())),
-            tasks=SimpleNamespace(load_task=AsyncMock(return_value=MagicMock(file="task"))),
-            selector=SimpleNamespace(
-                select_sellers=AsyncMock(return_value=selection), get_min_prices=dict
-            ),
-            workers=pool or RecordingPool(),
-            clock=lambda: 0.0,
-            find_purchased_score=AsyncMock(return_value=None),
-            ledger=SimpleNamespace(
-                get_credit=AsyncMock(return_value=MagicMock(cents_by_seller={}))
-            ),
+            **{field.name: MagicMock() for field in fields(QuoteService)}
+            | {
+                "tasks": SimpleNamespace(load_task=AsyncMock(return_value=MagicMock(file="task"))),
+                "market": SimpleNamespace(run_valuation=run_valuation),
+                "workers": pool or RecordingPool(),
+            }
         )
         request = RankingRequest("task", exact_count=exact_count)
         return asyncio.run(service.rank_sellers("buyer", request)).sellers

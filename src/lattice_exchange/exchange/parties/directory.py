@@ -184,6 +184,7 @@ class Directory:
     Attributes:
         version: The number of log entries applied.
         keys: The named keys.
+        status_versions: By party ID, the version that last changed or set its status, if any has.
         readmitted_party_ids: The parties whose primary key was ever replaced.
     """
 
@@ -205,6 +206,7 @@ class Directory:
             lambda entry: entry.request_hash in self._entries_by_request,
         )
         self.version = 0
+        self.status_versions: dict[str, int] = {}
         self.settings = MarketSettings()
         self.access = AccessIndex()
         self.readmitted_party_ids: set[str] = set()
@@ -652,12 +654,15 @@ class Directory:
         """Apply the record of `entry` to `access`, and return what the node enforces."""
         record, now = entry.get_record(), entry.action.created_at
         party = record.party
+        previous_status = self.access.logged.get(party.party_id, PartyAccess()).status
         access = entry.restored_access or self.access.logged.get(party.party_id, PartyAccess())
         if entry.restored_access is None:
             if party.status != access.status or "status" in entry.action.parameters:
                 access = access.set_status(party.status, now)
             if record.credential != access.credential:
                 access = access.set_credential(record.credential, now)
+        if access.status != previous_status or "status" in entry.action.parameters:
+            self.status_versions[party.party_id] = self.version + 1
         self.access.logged[party.party_id] = access
         return self.access.get_access(party.party_id)
 

@@ -5,7 +5,7 @@ completes a request whose node failed between them.
 """
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.parties.directory import Directory
@@ -24,6 +24,7 @@ class SuspensionService:
     ledger: Ledger
     directory: Directory
     payments: PaymentService
+    _applied: dict[str, int] = field(default_factory=dict, init=False)
 
     async def apply_party_status(self, party_id: str) -> None:
         """Give the party's account its status in the directory, and void what it may not hold.
@@ -61,13 +62,20 @@ class SuspensionService:
             await self.apply_party_status(owner.party_id)
 
     async def reconcile_suspensions(self) -> None:
-        """Apply the pause, and each party's status, if the ledger disagrees with the directory."""
+        """Apply the pause if the ledger disagrees, and each change of a status that it lacks.
+
+        An account that has a change's version ignores every delayed command, so it is not read
+        again until its party's next change.
+        """
         head = await self.ledger.get_head()
-        accounts = await self.ledger.list_accounts()
-        suspended_ids = {account.account_id for account in accounts if account.is_suspended}
         await self.directory.refresh_state()
         if head.is_paused != self.directory.settings.settlement_paused:
             await self.apply_settlement_pause()
-        for party in self.directory.list_parties():
-            if (party.status != "active") != (build_account_id(party) in suspended_ids):
-                await self.apply_party_status(party.party_id)
+        for party_id, version in self.directory.status_versions.items() - self._applied.items():
+            party = self.directory.require_party(party_id)
+            account = await self.ledger.get_account(build_account_id(party))
+            is_equal = account.is_suspended == (party.status != "active")
+            if is_equal and account.suspension_version >= version:
+                self._applied[party_id] = version
+            else:
+                await self.apply_party_status(party_id)

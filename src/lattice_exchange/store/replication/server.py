@@ -54,9 +54,6 @@ _MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
 _NAMESPACE_EXISTS = 48
 _NOT_YET_INITIALIZED = 94
 _SERVER_PARAMETERS = {
-    # A secondary collects entries for this long, and then writes and acknowledges them at once.
-    # It trades latency for processor time. See journal/store-reads.md.
-    "oplogBatchDelayMillis": 0,
     # Bounds how long a paused or dead exchange node blocks the documents of its transaction.
     "transactionLifetimeLimitSeconds": 3,
     # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
