@@ -42,6 +42,17 @@ def test_overloaded_nodes_get_fewer_probes_than_calls(market):
     assert sum(node.probe_count for node in market.nodes) < call_count
 
 
+@pytest.mark.parametrize("work_seconds", [0.4, 3.0])
+@pytest.mark.parametrize("delay_seconds", [0.003, 0.15, 0.3])
+def test_busy_nodes_get_fewer_probes_than_calls(market, delay_seconds, work_seconds):
+    market.run_load(1)
+    market.update_nodes(delay_seconds=delay_seconds, work_seconds=work_seconds)
+
+    call_count = len(run_sparse_load(market, 120))
+
+    assert sum(node.probe_count for node in market.nodes) < call_count
+
+
 def test_overloaded_nodes_get_no_hedges(market):
     start_overload(market)
     run_sparse_load(market, 1)

@@ -51,6 +51,10 @@ class LogFollower:
         self._read_time = max(self._read_time, start_time)
         return await self._shared_tail_read() if last_key > self._last_key else ()
 
+    def has_recent_read(self, max_age_seconds: float) -> bool:
+        """Return whether a successful `apply_committed` has started within `max_age_seconds`."""
+        return time.monotonic() - self._read_time < max_age_seconds
+
     async def resolve_undecided(self) -> None:
         """Apply every write before this call, as the primary reports them."""
         await self._shared_scan()

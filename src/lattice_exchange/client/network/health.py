@@ -157,7 +157,7 @@ class HealthMonitor:
         peers = [x for x in self._nodes if x is not node and x.health is NodeHealth.HEALTHY]
         # Two peers, because one may have failed together with `node`.
         peers = random.sample(peers, len(peers))
-        peer_probes, probed_count = set(map(self._start_probe, peers[:2])), 2
+        peer_probes, probed_count = set(map(self._start_peer_probe, peers[:2])), 2
         while peer_probes and not probe.done():
             done, _ = await asyncio.wait(
                 [probe, *peer_probes],
@@ -165,7 +165,8 @@ class HealthMonitor:
                 return_when=asyncio.FIRST_COMPLETED,
             )
             if not (done or self.overload.is_confirmed()):
-                peer_probes.update(map(self._start_probe, peers[probed_count : 3 * probed_count]))
+                further_peers = peers[probed_count : 3 * probed_count]
+                peer_probes.update(map(self._start_peer_probe, further_peers))
                 probed_count *= 3
             peer_probes -= done
             for task in done:
@@ -178,6 +179,13 @@ class HealthMonitor:
         if get_loop_time() - node.connections_discarded_at >= MIN_DISCARD_INTERVAL_SECONDS:
             node.connections_discarded_at = get_loop_time()
             self._discard_connections(node.api_url)
+
+    def _start_peer_probe(self, peer: Node) -> _Probe:
+        """A comparison needs its probes at once, so later checks pay for them."""
+        running_probe = self._probes.get(peer)
+        if (probe := self._start_probe(peer)) is not running_probe:
+            self.overload.check_budget.borrow_token()
+        return probe
 
     def _start_probe(self, node: Node) -> _Probe:
         if node not in self._probes or self._probes[node].done():

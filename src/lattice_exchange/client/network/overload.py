@@ -21,8 +21,10 @@ _INITIAL_CHECK_DELAY_SECONDS = 1.0
 _LATE_PROBE_MEMORY_SECONDS = 2 * _MAX_CHECK_DELAY_SECONDS
 # Each successful call shortens that delay, so the rate of probes follows the throughput.
 _CHECK_ADVANCE_SECONDS = 0.25
-# A probe within this time of the link's latency found an idle event loop, and returns its token.
+# A probe within this time of the link's latency found an idle event loop. It returns its token if
+# no call has earned one for `_EARNING_PAUSE_SECONDS`, so that a lone long call stays watched.
 _IDLE_TOLERANCE_SECONDS = 0.025
+_EARNING_PAUSE_SECONDS = 2.0
 # TCP, TLS and the request take one round trip each.
 _NEW_CONNECTION_ROUND_TRIP_COUNT = 3
 # A client that starts during an overload must not take the nodes' latency for its link's.
@@ -41,6 +43,7 @@ class OverloadDetector:
         self._tolerance_seconds = tolerance_seconds
         self._link_seconds = _MAX_LINK_SECONDS
         self._max_delay_seconds = _INITIAL_CHECK_DELAY_SECONDS
+        self._succeeded_at = -math.inf
         self._pending_start_times: list[float] = []
         self._late_probe_started_at = self._prompt_response_at = self._next_check_at = -math.inf
 
@@ -59,6 +62,7 @@ class OverloadDetector:
     def record_call(self, latency_seconds: float) -> None:
         """Record a successful call. A late one proves nothing: it may have waited for a worker."""
         self.check_budget.record_success(is_hedge=False)
+        self._succeeded_at = get_loop_time()
         self._next_check_at -= _CHECK_ADVANCE_SECONDS
         self._record_latency(latency_seconds)
 
@@ -72,7 +76,8 @@ class OverloadDetector:
         latency_seconds = get_loop_time() - started_at
         if is_ready:
             self._record_latency(latency_seconds)
-            if latency_seconds < self._link_seconds + _IDLE_TOLERANCE_SECONDS:
+            is_idle = latency_seconds < self._link_seconds + _IDLE_TOLERANCE_SECONDS
+            if is_idle and started_at - self._succeeded_at >= _EARNING_PAUSE_SECONDS:
                 self.check_budget.return_token()
         if self._is_late(latency_seconds) and started_at > self._prompt_response_at:
             self._late_probe_started_at = started_at

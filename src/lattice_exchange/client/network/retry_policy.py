@@ -28,6 +28,10 @@ class RetryBudget:
         """Undo one `acquire_token`."""
         self._token_count += 1
 
+    def borrow_token(self) -> None:
+        """Spend one token even if there is none, up to a debt of the bucket's size."""
+        self._token_count = max(self._token_count - 1, -self._max_token_count)
+
     def acquire_token(self, now: float) -> bool:
         """Spend one token and return True, or return False if there is none."""
         refill_count = TOKENS_PER_SECOND * (now - self._refilled_at)

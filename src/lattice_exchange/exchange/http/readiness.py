@@ -10,11 +10,13 @@ from lattice_exchange.store.config import SqliteConfig
 # Room for the cache files of a few ordinary tasks.
 MIN_FREE_BYTES = 16 * 2**20
 MIN_FREE_INODE_COUNT = 64
+# The probes of a busy node rely on its requests' reads, and so add none.
+_MAX_READ_AGE_SECONDS = 0.1
 
 
 async def require_readiness(services: ApiServices) -> None:
     """Raise `unavailable`, naming what the node lacks."""
-    await services.directory.require_majority()
+    await services.directory.require_majority(_MAX_READ_AGE_SECONDS)
     services.clock()
     services.workers.require_readiness()
     require_writable_disk("data_directory", Path(services.config.data_directory))

@@ -239,10 +239,14 @@ class Directory:
         document = await self._store.get_document(key := _PARTY_CHANGE_PREFIX + party_id)
         return {key: document.revision if document else None}
 
-    async def require_majority(self) -> None:
-        """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
+    async def require_majority(self, max_age_seconds: float = 0.0) -> None:
+        """Raise `unavailable` unless a majority of the store answers. It needs no primary.
+
+        The answer to a read that has started within `max_age_seconds` counts too.
+        """
         await self._ledger.require_usable_ledger()
-        await self._log.apply_committed()
+        if not self._log.has_recent_read(max_age_seconds):
+            await self._log.apply_committed()
 
     async def refresh_for_key(self, key_hash: str | None) -> None:
         """Apply the earlier changes of the settings, the sellers, and the key and its buyer.
