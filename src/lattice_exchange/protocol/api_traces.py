@@ -8,7 +8,7 @@ REQUEST_ID_HEADER = "X-Request-ID"
 TRACE_PARENT_HEADER = "traceparent"
 REQUEST_ID_PATTERN = r"\A[0-9A-Za-z_-]{8,64}\Z"
 
-AttributeValue = str | int | float
+AttributeValue = str | float
 SpanKind = Literal["work", "queue", "remote"]
 """`queue` waits for a busy resource, and `remote` for a store, another node or a clinic."""
 

@@ -120,7 +120,7 @@ def _decode_body(
 
 def is_valuation_request(scope: Scope) -> bool:
     """Return whether the request asks for a synchronous quote or ranking."""
-    return (scope.get("method"), scope["path"]) in _VALUATION_ROUTES
+    return (scope.get("method"), scope.get("path")) in _VALUATION_ROUTES
 
 
 def get_header(scope: Scope, name: str) -> str:
