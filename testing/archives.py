@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lattice_exchange.objects.directory import DirectoryBackend
 from lattice_exchange.objects.single import SingleObjectStore
+from lattice_exchange.objects.volume import Volume
 from lattice_exchange.recovery import archiver
 from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import read_snapshot
@@ -33,7 +34,7 @@ def open_objects(store):
     """Return the objects beside a SQLite `store`. Other stores of tests have no groups."""
     is_sqlite = isinstance(store, SqliteStore)
     path = Path(f"{store._path}.objects") if is_sqlite else Path(os.devnull, "objects")
-    return SingleObjectStore(DirectoryBackend(path))
+    return SingleObjectStore(Volume(DirectoryBackend(path), max_reserve_bytes=0))
 
 
 async def open_archiver(store, backend):

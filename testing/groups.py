@@ -35,7 +35,7 @@ async def publish_content(groups, content, label="label", lifetime_seconds=100.0
     """Return the name of `content` in a new group."""
     key = await groups.create_group("buyer", lifetime_seconds)
     name = await groups.write_object(key, label, lambda: content)
-    await groups.publish_objects(key.group_id, [name], len(content))
+    await groups.publish_objects(key.group_id, {name: len(content)})
     return name
 
 

@@ -312,8 +312,8 @@ class SimulatedCluster:
         self.task_keys, self.counts, self.calls = set(), Counter(), KeyedTasks("peer_call")
         urls = [f"node-{index}" for index in range(node_count)]
         self.nodes = {url: SimulatedNode(self, url, worker_count) for url in urls}
-        for index, (url, node) in enumerate(self.nodes.items()):
-            node.presence.chunk_holder = url, f"site-{3 * index // node_count}"
+        for index, node in enumerate(self.nodes.values()):
+            node.presence.failure_domain = f"site-{3 * index // node_count}"
         for node in self.nodes.values():
             for url, peer in self.nodes.items():
                 if peer is not node:

@@ -20,6 +20,7 @@ REPLICATED_PATHS = (
     "system/test_load_benchmark.py",
     "system/test_monitoring.py",
     "system/test_restore_drill.py",
+    "system/test_task_erasure.py",
     "system/test_tracing.py",
 )
 MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2

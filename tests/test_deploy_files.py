@@ -115,10 +115,7 @@ def check_alert_counts(directory, name, values_by_series, counts_by_time):
     check_rules(directory, input_series=series, promql_expr_test=checks)
 
 
-@pytest.mark.parametrize(
-    ("name", "metric", "bad_value", "good_value"),
-    [*JOB_ALERTS, ("LatticeChunksDegraded", "degraded_chunks{", 3, 0)],
-)
+@pytest.mark.parametrize(("name", "metric", "bad_value", "good_value"), JOB_ALERTS)
 def test_outage_without_a_majority_resolves_no_alert(tmp_path, name, metric, bad_value, good_value):
     """Node `b` is removed while its value is bad, which must not prolong the alert."""
     values_by_series = {

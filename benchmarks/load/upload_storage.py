@@ -30,11 +30,6 @@ from testing.clusters import create_test_cluster
 BUYER_COUNT = 4
 NODE_COUNT = 3
 CHUNKS_PER_UPLOAD = 8
-SETTINGS_BY_DESIGN = {
-    "store": {},
-    "nodes": {"store_upload_bytes_per_second": 0},
-    "budget": {"store_upload_bytes_per_second": 2 * 2**20},
-}
 
 
 def run_uploads(
@@ -124,9 +119,8 @@ def main() -> None:
     parser.add_argument("--megabytes-per-second", type=float, default=55.0)
     parser.add_argument("--seconds", type=float, default=12.0)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--designs", nargs="+", default=list(SETTINGS_BY_DESIGN))
     options = parser.parse_args()
-    for _, design in itertools.product(range(options.repeats), options.designs):
+    for _ in range(options.repeats):
         directory = options.directory.resolve() / uuid.uuid4().hex
         with create_test_cluster(
             directory,
@@ -135,11 +129,10 @@ def main() -> None:
             replica_count=3,
             node_count=NODE_COUNT,
             worker_count=1,
-            exchange_settings=SETTINGS_BY_DESIGN[design],
         ) as cluster:
             for rate in (0.0, options.megabytes_per_second):
                 figures = measure_run(cluster, rate, options.seconds)
-                print(json.dumps({"design": design} | figures), flush=True)
+                print(json.dumps(figures), flush=True)
         shutil.rmtree(directory)
 
 

@@ -60,19 +60,6 @@ groups:
         annotations:
           summary: "The archive is {{ $value }} s behind."
 
-      - alert: LatticeChunksDegraded
-        expr: |
-          (
-            lattice_degraded_chunks
-            or (last_over_time(lattice_degraded_chunks[1d])
-              and on (job, instance) lattice_store_has_majority == 0)
-          ) > 0
-        for: 15m
-        labels:
-          severity: warning
-        annotations:
-          summary: "{{ $value }} chunks of buyers' tasks are only on {{ $labels.instance }}."
-
       - alert: LatticePaymentHeld
         expr: |
           (

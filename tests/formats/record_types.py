@@ -20,9 +20,8 @@ from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement.purchases import Purchase
 from lattice_exchange.exchange.tasks import (
-    chunk_store,
     storage_quota,
-    store_budget,
+    task_deletion,
     task_jobs,
     task_quota,
     task_store,
@@ -39,6 +38,7 @@ from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.key_ring import KeyRing
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store import archive_markers, base, blobs
+from lattice_exchange.store.groups.records import Group
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty or a chunk, and `bytes` one that is a random ID.
@@ -59,7 +59,6 @@ DOCUMENT_TYPES = {
     "audit/selection/*": outcome._Selection,
     "blob/*": blobs._Manifest,
     "blob-chunk/*": None,
-    "chunk-location/*": chunk_store._Location,
     "consent/*": consent.Consent,
     "directory/action/*": directory._HistoryEntry,
     "directory/log/*": directory.LogEntry,
@@ -72,6 +71,8 @@ DOCUMENT_TYPES = {
     "evidence/log/*": list[evidence._Entry],
     "evidence/mixture/*": mixture_store.MixtureRecord,
     "evidence/pilot/*": PilotResult,
+    "group-schedule/*": None,
+    "group/*": Group,
     "issued/*": SignedDocument,
     "key-ring/*": KeyRing,
     "index/copies/*": published_results._PublishedResult,
@@ -97,6 +98,9 @@ DOCUMENT_TYPES = {
     "ledger/withdrawal-window": ledger_types.WithdrawalWindow,
     "lost/*": None,
     "market/prior-sample*": market_cache._PriorSample,
+    "market/plaintext-before": float,
+    "market/storage-key": bytes,
+    "migration/plaintext-tasks": None,
     "migration/progress": MigrationProgress,
     "node/*": NodeStatus,
     "pilot/reservation/*": reservations._Reservation,
@@ -111,12 +115,12 @@ DOCUMENT_TYPES = {
     "schema/current": Schema,
     "schema/version/*": Schema,
     "seller-checkpoint/*": checkpoints._StoredCheckpoint,
+    "task-deletion/*": task_deletion.Deletion,
     "task-history/*": Task,
     "task-quota/*": task_quota._QuotaUsage,
     "task-storage/*": storage_quota._StorageUsage,
     "task/*": task_store.StoredTask,
     "update-usage/*": listings._UpdateUsage,
-    "upload-budget": store_budget._Budget,
     "valuation/job/*": valuation_jobs._JobRecord,
 }
 # None marks a manifest or a model file, which other tests read.

@@ -11,7 +11,7 @@ import pytest
 from lattice_exchange import LatticeError
 from lattice_exchange.client import read_key_ring, verify_quote
 from lattice_exchange.protocol.api_operator import MarketSettings
-from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION
+from lattice_exchange.protocol.api_quotes import PLAINTEXT_LOCATIONS, QUOTE_FORMAT_VERSION
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.simulation.cluster import LocalCluster, processes
@@ -169,6 +169,7 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
         new_payment = buyer.settle_quote(quote, idempotency_key="after the upgrade")
         assert new_payment.status == "settled"
         assert buyer.wait_for_delivery(new_payment).realized_gain > 0
+        assert buyer.delete_task(quote.task_id).remaining_copies == PLAINTEXT_LOCATIONS
 
     stored_payment_count = len(expectations.answers["payments"])
     assert run_lattice_json(*verify_command)["payment_count"] == stored_payment_count + 1

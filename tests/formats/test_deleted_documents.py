@@ -5,9 +5,8 @@ import asyncio
 import pytest
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.tasks.task_store import build_request_key
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.protocol.api_quotes import Task
+from lattice_exchange.recovery.plaintext_layout import PlaintextTask
 from lattice_exchange.store.base import DamagedStoreError, Put
 from lattice_exchange.store.blobs import CHUNK_BYTES, put_blob
 from lattice_exchange.store.sqlite import SqliteStore
@@ -62,9 +61,11 @@ async def test_each_deleted_permanent_document_is_found(store):
 
 @pytest.mark.anyio
 async def test_sold_task_without_a_chunk_is_found(store):
-    task = next(x for x in await store.scan_documents("task/") if x.expires_at is None).decode(Task)
+    task = next(x for x in await store.scan_documents("task/") if x.expires_at is None).decode(
+        PlaintextTask
+    )
     old_keys = {x.key for x in await store.scan_documents("blob-chunk/")}
-    await put_blob(store, build_request_key(task), bytes(CHUNK_BYTES + 1))
+    await put_blob(store, task.request_key, bytes(CHUNK_BYTES + 1))
     (chunk_key,) = {x.key for x in await store.scan_documents("blob-chunk/")} - old_keys
     await store.delete_document(chunk_key)
     assert [chunk_key in item for item in await describe_broken_references(store)] == [True]

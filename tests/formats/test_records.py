@@ -57,6 +57,8 @@ REMOVED_FIELDS = {
 }
 # A job that ends its workers is no longer retried, and a hold has the market's time.
 REMOVED_FIELDS |= {"crash_count", "clock_lag_seconds"}
+# The request of a task names its chunks.
+REMOVED_FIELDS |= {"chunk_hashes"}
 # They identified buyer stores.
 REMOVED_FIELDS |= {"record.store_name", "market_id"}
 # Every gateway decodes a revision.
@@ -99,6 +101,8 @@ def test_every_record_of_the_exchange_decodes_without_loss(paths):
     stored, contents = read_sqlite_store(paths)
 
     for key, document in stored.items():
+        if key == "upload-budget":  # It only paced the writes of chunks.
+            continue
         if key.startswith("blob-chunk/task/"):
             assert key.endswith(hashlib.sha256(document.value).hexdigest())
         elif (record_type := get_record_type(DOCUMENT_TYPES, key)) is None:

@@ -11,10 +11,8 @@ from pymongo import WriteConcern
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger import keys
 from lattice_exchange.protocol.api_operator import AdmissionRequest
-from lattice_exchange.protocol.api_quotes import ModelSpec, Task
 from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import LeaseLostError, Put, RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
@@ -23,6 +21,7 @@ from lattice_exchange.store.mongodb_store import client as mongodb_client
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import describe_broken_references, open_backup, write_backup
 from testing.cli import call_lattice
+from testing.tasks import build_task, save_plaintext_task
 from tests.ledger import test_service
 from tests.ledger.test_service import RawChanges, hold_payment
 
@@ -30,19 +29,6 @@ pytestmark = pytest.mark.anyio
 ledger = test_service.ledger
 
 LOG_KEYS = [f"log/{number}" for number in range(1, 8)]
-TASK = Task(
-    task_id="t",
-    buyer_id="b",
-    name="",
-    model=ModelSpec(),
-    metric="accuracy",
-    weighting="pooled",
-    train_row_count=1,
-    validation_row_count=1,
-    group_names=[],
-    created_at=1.0,
-    expires_at=4e9,
-)
 
 
 def execute_sql(path, statement, *parameters):
@@ -411,10 +397,9 @@ async def test_damaged_feed_continues_above_its_readers_version(store, store_con
 
 
 @pytest.mark.parametrize("has_checksum", [True, False])
-async def test_verification_finds_a_damaged_request_of_a_sold_task(tmp_path, has_checksum):
-    tasks = TaskStore(store := await SqliteStore.open(tmp_path / "main"), 0.0)
-    await tasks.save_task(TASK, b"request" * 20)
-    await tasks.retain_task("b", "t")
+async def test_verification_finds_a_damaged_request_of_an_earlier_release(tmp_path, has_checksum):
+    store = await SqliteStore.open(tmp_path / "main")
+    await save_plaintext_task(store, build_task(None, "t", "b"), b"request" * 20)
     flip_stored_bit(tmp_path / "main", "blob/task/b/t/retained", index=-30)
     if not has_checksum:
         execute_sql(tmp_path / "main", "UPDATE documents SET revision = ''")

@@ -11,16 +11,18 @@ import pytest
 
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
-from lattice_exchange.exchange.tasks.chunk_store import ChunkStore
-from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.migrations.store import runner
+from lattice_exchange.objects.single import open_location
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.recovery.archive import writer
 from lattice_exchange.recovery.archive.commits import build_commit_name
 from lattice_exchange.recovery.archive.locations import open_archive
+from lattice_exchange.store.groups.group_store import GroupStore
+from lattice_exchange.store.groups.records import parse_group_id
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, update_archive, write_backup
-from tests.exchange.node.test_task_store import REQUEST, build_task
+from testing.groups import STORAGE_KEY, collect_all_groups, publish_content
+from testing.tasks import build_task, read_request, save_task
 from tests.ledger.test_archive import read_data, record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
 from tests.ledger.test_backup_contents import record_purchase
@@ -174,25 +176,28 @@ async def test_backup_continues_exactly_if_the_restore_lost_nothing(open_store, 
 
 @pytest.mark.parametrize("command", ["restore", "force-recovery"])
 async def test_recovery_keeps_unsold_rows_for_an_import(open_store, tmp_path, monkeypatch, command):
-    store, task = await open_store("old"), build_task(-100)
+    async def open_groups(name):
+        objects = await open_location(str(tmp_path / f"{name}.sqlite3.objects"))
+        return GroupStore(await open_store(name), objects, STORAGE_KEY)
+
+    groups, task = await open_groups("old"), build_task(-1_000)
+    store = groups.store
     await record_deposits(store, "first")
-    tasks = TaskStore(store, 0.0)
-    await ChunkStore(store).write_content("buyer", "hash", b"rows", 1.0)
-    await tasks.save_task(task, REQUEST, ["hash"])
+    chunk_name = await publish_content(groups, b"rows")
+    await save_task(groups, task, b"request", [parse_group_id(chunk_name)])
     await store.put_document("quote/buyer/q", b"signed", expires_at=task.expires_at)
     await write_backup(store, path := tmp_path / "archive")
     if command == "restore":
         result = await invoke_command("restore", *write_config(tmp_path, "new", archive="archive"))
         assert result.exit_code == 0
-        store = await open_store("new")
+        store = (groups := await open_groups("new")).store
     else:
         await complete_disk(monkeypatch, store, path)
-    tasks = TaskStore(store, 0.0)
 
-    await store.purge_expired(time.time() + 6 * 86_400)
+    await collect_all_groups(groups, time.time() + 6 * 86_400)
 
-    assert await tasks.get_request(await tasks.get_task("buyer", "task")) == REQUEST
-    assert await ChunkStore(store).find_content("buyer", "hash") == b"rows"
+    assert await read_request(groups, task) == b"request"
+    assert await groups.read_object(chunk_name) == b"rows"
     assert (await store.get_document("quote/buyer/q")).value == b"signed"
     await store.purge_expired(time.time() + 8 * 86_400)
     assert [x.key for x in await read_data(store) if x.expires_at] == []

@@ -12,9 +12,6 @@ from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_reques
 from lattice_exchange.protocol.chunks import (
     derive_task_id,
     iterate_chunk_values,
-    iterate_converted_chunks,
-    split_content,
-    split_dataset,
     split_request,
 )
 from lattice_exchange.protocol.errors import LatticeError
@@ -34,18 +31,6 @@ def test_task_id_is_the_hash_of_the_inline_float32_request_in_every_form(shape):
         task_ids = {derive_task_id(request), derive_task_id(chunked, chunks.__getitem__)}
         assert task_ids == {f"task_{digest[:32]}"}
         assert bool(chunks) == (shape[1] > 1)
-
-
-@pytest.mark.parametrize("shape", [(64, 1), (1_024, 1_024), (1_100, 1_001)])
-def test_converted_chunks_are_those_of_the_other_dtype(shape):
-    features = np.random.default_rng(0).standard_normal(shape).astype(np.float16)
-    single = encode_dataset(features, np.arange(len(features)) % 2)
-    half = replace(single, features=features.tobytes(), dtype="float16")
-
-    for source, target in ((single, half), (half, single)):
-        dataset, chunks = split_dataset(source)
-        contents = iterate_converted_chunks(dataset, target.get_dtype(), chunks.__getitem__)
-        assert list(contents) == [bytes(view) for _, view in split_content(target.features)]
 
 
 @pytest.mark.parametrize(

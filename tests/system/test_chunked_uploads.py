@@ -2,7 +2,6 @@
 
 import shutil
 from concurrent.futures import Future
-from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
@@ -11,12 +10,10 @@ import pytest
 from lattice_exchange import LatticeError
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Chunk, ChunkList, encode_dataset
-from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
+from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.chunks import split_request
-from lattice_exchange.protocol.errors import ErrorCode
 from testing.cli import run_lattice
-from testing.clusters import admit_new_buyer, create_test_cluster
-from testing.waiting import wait_until
+from testing.clusters import create_test_cluster
 
 # As float16, the features fill two chunks.
 VALIDATION_ROW_COUNT = 33_000
@@ -111,20 +108,6 @@ def test_only_a_lost_chunk_is_sent_again(cluster):
     assert (task.validation_row_count, chunk_count) == (VALIDATION_ROW_COUNT, 3)
 
 
-def test_sdk_sends_one_float32_request_to_an_exchange_without_chunks(cluster):
-    sources, bodies = build_sources(cluster, seed=5, row_count=3_000), []
-
-    def refuse_lookup(request):
-        if request.route in (api_routes.PLACE_TASK, api_routes.FIND_MISSING_CHUNKS):
-            raise LatticeError(ErrorCode.NOT_FOUND, "no such route")
-        bodies.append(request.content)
-
-    with cluster.create_client("b0000") as client:
-        create_task(client, sources, refuse_lookup)
-
-    assert bodies == [encode_task_request(build_request(sources))]
-
-
 def test_sdk_waits_for_a_preparation_that_outlasts_the_request_timeout(tmp_path):
     settings = {"request_timeout_seconds": 0.02}
     with (
@@ -163,57 +146,3 @@ def test_task_is_sold_and_delivered_after_a_restore(cluster, tmp_path):
         assert client.wait_for_delivery(payment).status == "delivered"
     run_lattice("ledger", "backup", *config, "--output", tmp_path / "backup")
     run_lattice("ledger", "verify", *config)
-
-
-def test_task_on_the_nodes_disks_survives_the_loss_of_each_and_its_sale_survives_both(cluster):
-    nodes, buyer_id = cluster.state.list_processes("exchange"), admit_new_buyer(cluster)
-    for node in nodes:
-        cluster.stop_process(node.id)
-        config_file = Path(node.config_file)
-        settings = f'failure_domain = "{node.id}"\nstore_upload_bytes_per_second = 0\n'
-        config_file.write_text(settings + config_file.read_text())
-    cluster.start()
-    directories = [Path(node.data_directory, "chunks", buyer_id) for node in nodes]
-
-    def count_files():
-        return [len(list(directory.glob("*"))) for directory in directories]
-
-    def destroy_nodes(*lost_nodes):
-        for node in lost_nodes:
-            cluster.kill_process(node.id)
-            shutil.rmtree(node.data_directory)
-        cluster.start()
-
-    with cluster.create_client(buyer_id) as client:
-        seeds = iter(range(7, 1_000))
-
-        def create_held_task():
-            """Until the nodes see each other, chunks go to the store."""
-            task = client.create_task(**build_sources(cluster, next(seeds), row_count=5_000))
-            return all(count_files()) and task
-
-        task = wait_until(create_held_task, "both nodes hold a chunk")
-        for node in nodes:
-            destroy_nodes(node)
-            wait_until(lambda: all(count_files()), f"{node.id} has its copy again")
-        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
-        unsold_sources = build_sources(cluster, next(seeds), row_count=5_000)
-        unsold_task = client.create_task(**unsold_sources)
-
-        def upload_rows(seed, dtype):
-            """The SDK sends these rows as float16."""
-            sources = build_sources(cluster, seed, row_count=5_000)
-            if dtype == "float16":
-                return client.create_task(**sources)
-            return client._transport.call_route(api_routes.CREATE_TASK, build_request(sources))
-
-        converted_tasks = [upload_rows(1_000, "float16"), upload_rows(1_001, "float32")]
-        destroy_nodes(*nodes)
-
-        assert [upload_rows(1_000, "float32"), upload_rows(1_001, "float16")] == converted_tasks
-        for converted_task in converted_tasks:
-            assert client.request_quote(converted_task, ["s0000"]).status == "complete"
-        assert client.create_task(**unsold_sources) == unsold_task
-        assert client.request_quote(unsold_task, ["s0000"]).status == "complete"
-        assert client.wait_for_delivery(payment).status == "delivered"
-        assert client.request_quote(task, ["s0000"]).status == "complete"

@@ -4,11 +4,13 @@ import signal
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
+import msgspec
 import psutil
 import pytest
 from playwright.sync_api import expect
 
 from lattice_exchange import ModelSpec
+from lattice_exchange.client import SignedDocument, verify_deletion_receipt
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from testing.browsers import browser, open_http_session, page, sign_in
 from testing.cli import run_lattice
@@ -255,3 +257,24 @@ def test_pages_name_who_has_paused(cluster, client, page, task):
         cleanup.callback(operator.update_settings, SettingsUpdate(settlement_paused=False))
         page.goto(f"/console/ledger/payments/{payment.payment_id}")
         assert "while settlement is paused" in page.get_by_role("main").inner_text()
+
+
+def test_task_is_deleted_after_a_confirmation_and_its_quote_stays_readable(cluster, client, page):
+    task = create_buyer_task(cluster, client, name="<b>replaced</b>")
+    quote = client.request_quote(task, ["s0000"])
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    page.goto(f"/console/tasks/{task.task_id}")
+
+    page.get_by_role("link", name="Delete").click()
+    expect(page.get_by_role("heading", name="Delete <b>replaced</b>?")).to_be_visible()
+    assert client.get_task(task.task_id) == task
+    page.get_by_role("button", name="Delete the task").click()
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download the signed receipt").click()
+
+    files = msgspec.json.decode(download.value.path().read_bytes(), type=dict[str, SignedDocument])
+    receipt = verify_deletion_receipt(files["signed"], client.get_public_key(), None)
+    assert receipt.task_id == task.task_id
+    assert task not in list(client.iterate_tasks())
+    page.goto(f"/console/quotes/{quote.quote_id}")
+    expect(page.get_by_role("heading", name="Quote for a deleted task")).to_be_visible()

@@ -10,7 +10,6 @@ from datetime import timedelta
 from pathlib import Path
 from unittest.mock import patch
 
-import numpy as np
 import pytest
 
 from lattice_exchange import ModelSpec
@@ -50,7 +49,6 @@ def cluster(tmp_path_factory):
         wait_for_pilots=False,
         exchange_settings={
             "market": {"audit_timeout_seconds": 500},
-            "store_upload_bytes_per_second": 1,  # Chunks stay on the nodes' disks.
         },
     )
     with (
@@ -109,13 +107,6 @@ def overload_node(cluster, operator):
         future.result()
 
 
-def create_chunked_task(cluster, client):
-    """Create a task that is large enough for its rows to be kept on two nodes' disks."""
-    with np.load(cluster.market.get_seller_path("s0000")) as table:
-        rows = np.arange(3_000) % len(table["labels"])
-        create_buyer_task(cluster, client, train=(table["features"][rows], table["labels"][rows]))
-
-
 def list_replica_ids(cluster, operator):
     """Return the replicas' process IDs, with the primary's first."""
 
@@ -163,7 +154,6 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         thread.start()
         task = create_buyer_task(cluster, buyer)
         held_quote, voided_quote = (buyer.request_quote(task, [x]) for x in ("s0000", "s0001"))
-        create_chunked_task(cluster, buyer)
         cluster.signal_process("s0000", signal.SIGSTOP)
         buyer.submit_payment(held_quote)
         change_committed_record(Path(cluster.state.get_process("s0001").data_directory))
@@ -182,7 +172,7 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         cluster.kill_process(primary_id)
         cluster.kill_process("exchange-0")
         deposit_funds()
-        wait_for_alerts("LatticeReplicaDown", "LatticeNodeDown", "LatticeChunksDegraded")
+        wait_for_alerts("LatticeReplicaDown", "LatticeNodeDown")
         deposit_funds()
         cluster.kill_process(second_id)
         wait_for_alerts("LatticeMajorityMissing", "LatticeCertificateExpiring")

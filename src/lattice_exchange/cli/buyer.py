@@ -192,6 +192,15 @@ def create_task(
         print_result(task, as_json=as_json)
 
 
+@app.command("delete-task")
+def delete_task(context: typer.Context, task_id: str, as_json: JsonOption = False) -> None:
+    """Erase a task's rows and labels. With --json, the output includes the signed receipt."""
+    receipt = connect_client(context, Client).delete_task(task_id)
+    fields = ["task_id", "deleted_at"]
+    fields += [name for name in ("remaining_copies", "plaintext_before") if getattr(receipt, name)]
+    print_result(receipt, as_json=as_json, text_fields=fields)
+
+
 @app.command("rank")
 def rank_sellers(
     context: typer.Context,

@@ -1,5 +1,6 @@
 """`lattice exchange`: configure and run an exchange node."""
 
+import asyncio
 from importlib import import_module
 from pathlib import Path
 from typing import Annotated
@@ -19,6 +20,7 @@ from lattice_exchange.exchange.provisioning import (
 )
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.migrations.key_directory import convert_key_directory
+from lattice_exchange.migrations.store.task_objects import confirm_plaintext_erasure
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive_locations import resolve_location
@@ -55,7 +57,7 @@ def initialize_node(
     ] = False,
     failure_domain: Annotated[
         str | None,
-        typer.Option(help="The node's machine or site. Its disk then keeps heavy uploads."),
+        typer.Option(help="The node's machine or site. Tasks' standbys are in another one."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -164,6 +166,17 @@ def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:
                 ErrorCode.INVALID_REQUEST,
                 f"{config_file} uses another store; pass that one with --store, or edit the file",
             )
+
+
+@app.command("confirm-rebuild")
+def confirm_rebuild(
+    config_file: Annotated[Path, typer.Option("--config", help="A node's config.toml.")],
+) -> None:
+    """State that no disk, archive or backup has uploads from before release 0.6.0 any more.
+
+    Receipts of deletions then stop naming them. docs/operating/upgrades.md has the steps.
+    """
+    asyncio.run(confirm_plaintext_erasure(load_store_config(config_file)))
 
 
 def _require_same_options(context: typer.Context, config_file: Path) -> None:

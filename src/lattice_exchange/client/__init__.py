@@ -4,6 +4,7 @@ These names and those of the package root are the public API. Other modules may 
 """
 
 from lattice_exchange.client.buyer import Client
+from lattice_exchange.client.deletion import DeletionReceipt, verify_deletion_receipt
 from lattice_exchange.client.errors import (
     AccessError,
     InputError,
@@ -54,6 +55,7 @@ __all__ = [
     "Client",
     "ClusterStatus",
     "CreatedApiKey",
+    "DeletionReceipt",
     "Delivery",
     "Event",
     "Health",
@@ -87,6 +89,7 @@ __all__ = [
     "build_model_spec",
     "load_estimator",
     "read_key_ring",
+    "verify_deletion_receipt",
     "verify_provenance",
     "verify_quote",
     "verify_receipt",

@@ -16,6 +16,7 @@ from lattice_exchange.client.current_model import (
     reads_columns_by_index,
     select_current_model,
 )
+from lattice_exchange.client.deletion import DeletionReceipt, verify_deletion_receipt
 from lattice_exchange.client.errors import (
     AccessError,
     InputError,
@@ -171,6 +172,18 @@ class Client(AccountHolderClient):
     def get_task(self, task_id: str) -> Task:
         """Return a stored task."""
         return self._transport.call_route(api_routes.GET_TASK, task_id=task_id)
+
+    def delete_task(self, task: Task | str) -> DeletionReceipt:
+        """Erase a task's rows and labels everywhere, and free their quota. A repeat is harmless.
+
+        Its unpaid quotes can no longer be paid. Payments, provenances and delivered models remain.
+
+        Raises:
+            LatticeError: `task_in_use` while a payment or a delivery needs the rows.
+        """
+        task_id = task if isinstance(task, str) else task.task_id
+        signed = self._transport.call_route(api_routes.DELETE_TASK, task_id=task_id)
+        return self._verify_signed(signed, verify_deletion_receipt)
 
     def iterate_tasks(self) -> Iterator[Task]:
         """Yield the buyer's tasks."""

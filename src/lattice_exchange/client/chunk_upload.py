@@ -4,13 +4,10 @@ import time
 from collections.abc import Iterable
 from concurrent import futures
 
-from msgspec import UNSET
-from msgspec.structs import replace
-
 from lattice_exchange.client.network.messages import Query, encode_request, predict_task_id
 from lattice_exchange.client.network.transport import Transport
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Chunk, ChunkList, Dataset, StoredChunk, decode_features
+from lattice_exchange.protocol.api import Chunk, ChunkList, StoredChunk
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.chunks import hash_chunk, split_request
 from lattice_exchange.protocol.errors import ErrorCode, suppress_error
@@ -19,6 +16,7 @@ from lattice_exchange.protocol.errors import ErrorCode, suppress_error
 # exchange's minimum rate.
 _MIN_WINDOW_SIZE, _MAX_WINDOW_SIZE = 1, 8
 _SLOW_CHUNK_SECONDS = 5.0
+_MAX_RESEND_COUNT = 2
 
 
 def upload_chunks(
@@ -56,33 +54,26 @@ def upload_task(transport: Transport, request: TaskRequest, query: Query) -> Tas
         task_id, train.chunk_hashes[0] if train.chunk_hashes else hash_chunk(train.features)
     )
 
-    def send_chunks(chunk_query: Query) -> bool:
-        """Return False if the exchange lacks the routes, because it has not been upgraded yet."""
+    def send_chunks(chunk_query: Query) -> None:
         route, hashes = api_routes.FIND_MISSING_CHUNKS, ChunkList(list(chunks))
-        with suppress_error(ErrorCode.NOT_FOUND):
-            missing = transport.call_route(route, hashes, affinity_key=task_id)
-            contents = (chunks[chunk_hash] for chunk_hash in missing.chunk_hashes)
-            upload_chunks(transport, api_routes.UPLOAD_TASK_CHUNK, contents, chunk_query, task_id)
-            return True
-        return False
+        missing = transport.call_route(route, hashes, affinity_key=task_id)
+        contents = (chunks[chunk_hash] for chunk_hash in missing.chunk_hashes)
+        upload_chunks(transport, api_routes.UPLOAD_TASK_CHUNK, contents, chunk_query, task_id)
 
-    def create_task(body: TaskRequest) -> Task:
+    def create_task() -> Task:
         route, task_query = api_routes.CREATE_TASK, {**query, "allow_pending": "true"}
         while True:
             with suppress_error(ErrorCode.TASK_PENDING):
-                return transport.call_route(route, body, query=task_query, affinity_key=task_id)
+                return transport.call_route(
+                    route, chunked_request, query=task_query, affinity_key=task_id
+                )
 
-    if not (chunks and send_chunks({"write_behind": "true"})):
-        train, validation = map(_convert_to_float32, (request.train, request.validation))
-        return create_task(replace(request, train=train, validation=validation))
-    with suppress_error(ErrorCode.NOT_FOUND):
-        return create_task(chunked_request)
-    # The node has changed or restarted before it stored a chunk.
-    send_chunks({})
-    return create_task(chunked_request)
-
-
-def _convert_to_float32(dataset: Dataset) -> Dataset:
-    if not dataset.dtype:
-        return dataset
-    return replace(dataset, features=decode_features(dataset, "dataset").tobytes(), dtype=UNSET)
+    if chunks:
+        send_chunks({"write_behind": "true"})
+        for _ in range(_MAX_RESEND_COUNT):
+            with suppress_error(ErrorCode.NOT_FOUND):
+                return create_task()
+            # The node has changed or restarted before it stored a chunk, or a task that had the
+            # chunk was deleted.
+            send_chunks({})
+    return create_task()

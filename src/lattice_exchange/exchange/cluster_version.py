@@ -13,7 +13,7 @@ from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Put, Store
 
-LATEST_CLUSTER_VERSION = 6
+LATEST_CLUSTER_VERSION = 7
 PROGRESS_KEY = "migration/progress"
 
 

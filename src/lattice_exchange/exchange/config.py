@@ -1,12 +1,12 @@
 """Configuration of an exchange node, read from a TOML file."""
 
-import math
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.migrations.node_config import RETIRED_SETTING_NAMES
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, Identifier
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.store.archive_locations import resolve_location
@@ -23,14 +23,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """One exchange node. All nodes share the store, the derivation key and the operator key.
 
     Attributes:
-        data_directory: Holds this node's cache, and with `failure_domain` its copies of chunks.
-        failure_domain: Names the machine or site whose disks can fail together. Nodes of two
-            domains then keep the uploads that exceed `store_upload_bytes_per_second`, which would
-            delay payments. It is unset by default, because `data_directory` must then persist. Set
-            it on every node with a persistent disk (journal/chunk-storage.md).
-        store_upload_bytes_per_second: The store's budget for all nodes together. It is unlimited by
-            default, because the excess is in no backup. Set it under heavy uploads: at 55 MB/s,
-            2 MiB shortens the slowest deposit from 1.8 to 0.6 s (journal/chunk-storage.md).
+        data_directory: Holds this node's caches. They save time after a restart, and nothing else.
+        failure_domain: Names the machine or site whose nodes can fail together. A task's standby
+            is in another one. By default each node has its own.
         advertised_host: The name under which clients and other nodes reach this node.
         ca_key_file: Signs the certificates of sellers. The gateway trusts the `ca.pem` beside it.
         signing_key_file: This node's own key. A rotation replaces the file.
@@ -65,7 +60,6 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     node_id: Identifier
     data_directory: str
     failure_domain: Identifier | None = None
-    store_upload_bytes_per_second: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     listen_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     api_port: Port = 8443
@@ -110,7 +104,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 def load_config(config_file: Path) -> ExchangeConfig:
     """Read `config_file`. Its relative paths, also those of stores, are relative to it."""
-    config = read_config_file(config_file, ExchangeConfig)
+    config = read_config_file(config_file, ExchangeConfig, RETIRED_SETTING_NAMES)
     paths = {
         name: str(config_file.absolute().parent / value)
         for name, value in msgspec.structs.asdict(config).items()

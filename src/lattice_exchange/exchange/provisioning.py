@@ -30,7 +30,6 @@ _SHARED_SETTING_NAMES = (
     "market",
     "max_task_bytes",
     "max_upload_bytes",
-    "store_upload_bytes_per_second",
     "task_lifetime_seconds",
     "unsold_quote_retention_seconds",
 )

@@ -200,6 +200,28 @@ class Task(msgspec.Struct, frozen=True):
         return tuple(sorted(self.label_groups) if self.label_groups else class_names)
 
 
+OFFLINE_SERVER_LOCATION = "offline_object_server"
+PLAINTEXT_LOCATIONS = ("store_disks", "earlier_archives", "earlier_backups")
+
+
+class DeletionReceipt(msgspec.Struct, frozen=True):
+    """The exchange's signed statement that it has destroyed the key of a task.
+
+    Attributes:
+        remaining_copies: Where the rows may remain. `OFFLINE_SERVER_LOCATION` deletes its copy when
+            it returns. `PLAINTEXT_LOCATIONS` have the uploads from before `plaintext_before`,
+            unencrypted, until the operator has rebuilt them.
+        plaintext_before: When the market began to encrypt uploads. Null without such copies.
+    """
+
+    buyer_id: str
+    task_id: str
+    deleted_at: float
+    remaining_copies: tuple[str, ...] = ()
+    plaintext_before: float | None = None
+    format_version: int = 1
+
+
 class QuoteRequest(RequestBody, frozen=True):
     """A named mix, or a search if `max_seller_count`, `budget_cents` or a requirement is set.
 

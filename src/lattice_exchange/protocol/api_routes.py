@@ -138,6 +138,7 @@ FIND_MISSING_CHUNKS = Route(
 UPLOAD_TASK_CHUNK = Route("POST", "/v1/task-chunks", BUYER_QUOTE, api.StoredChunk, api.Chunk, True)
 LIST_TASKS = Route("GET", "/v1/tasks", BUYER_READ, Page[api_quotes.Task])
 GET_TASK = Route("GET", "/v1/tasks/{task_id}", BUYER_READ_OR_QUOTE, api_quotes.Task)
+DELETE_TASK = Route("POST", "/v1/tasks/{task_id}/delete", BUYER_QUOTE, SignedDocument)
 CREATE_QUOTE = Route("POST", "/v1/quotes", BUYER_QUOTE, SignedDocument, api_quotes.QuoteRequest)
 LIST_QUOTES = Route("GET", "/v1/quotes", BUYER_READ, Page[SignedDocument])
 GET_QUOTE = Route(

@@ -68,22 +68,6 @@ def iterate_chunk_values(
         yield np.frombuffer(content, dtype)
 
 
-def iterate_converted_chunks(
-    dataset: Dataset, dtype: np.dtype[np.floating], read_chunk: ChunkReader
-) -> Iterator[bytes]:
-    """Yield the chunks that the valid `dataset` would have with values of `dtype`."""
-    inline_values = [np.frombuffer(dataset.features, dataset.get_dtype())]
-    chunk_values = iterate_chunk_values(dataset, "dataset", read_chunk)
-    content = b""
-    for values in chunk_values if dataset.chunk_hashes else inline_values:
-        content += values.astype(dtype).tobytes()
-        while len(content) >= UPLOAD_CHUNK_BYTES:
-            yield content[:UPLOAD_CHUNK_BYTES]
-            content = content[UPLOAD_CHUNK_BYTES:]
-    if content:
-        yield content
-
-
 def derive_task_id(
     request: TaskRequest,
     read_chunk: ChunkReader | None = None,

@@ -31,6 +31,7 @@ class ErrorCode(StrEnum):
     SELLER_UNAVAILABLE = "seller_unavailable"
     NUMERICAL_FAILURE = "numerical_failure"
     TASK_PENDING = "task_pending"
+    TASK_IN_USE = "task_in_use"
     CANCELLED = "cancelled"
     # Payment
     INVALID_SIGNATURE = "invalid_signature"
@@ -61,6 +62,7 @@ _STATUS_BY_CODE = {
     ErrorCode.NOT_FOUND: HTTPStatus.NOT_FOUND,
     ErrorCode.SELLER_UNAVAILABLE: HTTPStatus.CONFLICT,
     ErrorCode.TASK_PENDING: HTTPStatus.CONFLICT,
+    ErrorCode.TASK_IN_USE: HTTPStatus.CONFLICT,
     ErrorCode.QUOTE_EXPIRED: HTTPStatus.CONFLICT,
     ErrorCode.COMMITMENT_REPLACED: HTTPStatus.CONFLICT,
     ErrorCode.QUOTE_OUTDATED: HTTPStatus.CONFLICT,

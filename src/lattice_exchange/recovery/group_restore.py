@@ -62,8 +62,11 @@ class GroupRestorer:
         return sorted(describe_lost_group("every source", group) for group in lost_groups)
 
     async def restore_unsold_groups(self) -> int:
-        """Restore the other groups, and return how many their buyers must upload again."""
-        return len(await self._restore_groups(GroupStatus.LIVE))
+        """Restore the other groups, and return how many their buyers must upload again.
+
+        An import or a node may have sold some of them since `restore_sold_groups`.
+        """
+        return len(await self._restore_groups(GroupStatus.LIVE, GroupStatus.SOLD))
 
     async def _apply_erasures(self) -> None:
         """End each group that a source has erased since the restored state."""
@@ -74,13 +77,13 @@ class GroupRestorer:
 
         await process_concurrently(check_group, iterate_groups(self._store))
 
-    async def _restore_groups(self, status: GroupStatus) -> list[Group]:
-        """Restore the groups that have `status`, and return those that remain incomplete."""
+    async def _restore_groups(self, *statuses: GroupStatus) -> list[Group]:
+        """Restore the groups of `statuses`, and return those that remain incomplete."""
         lost_groups = []
 
         async def restore_group(group: Group) -> None:
             try:
-                if group.status is status and not await self._restore_group(group):
+                if group.status in statuses and not await self._restore_group(group):
                     lost_groups.append(group)
             except ObjectDeletedError:
                 await retry_store_call(self._erase_group, group.group_id)
@@ -129,7 +132,8 @@ class GroupRestorer:
             if (group := update.groups.get(group_id)) is not None:
                 update.groups[group_id] = group.mark_dead(self._store.read_time())
             if await update.commit_changes():
-                return await erase_groups(self._store, self._objects, [group_id])
+                await erase_groups(self._store, self._objects, [group_id])
+                return
 
 
 async def iterate_groups(store: Store) -> AsyncIterator[Group]:

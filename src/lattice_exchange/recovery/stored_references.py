@@ -16,11 +16,12 @@ from lattice_exchange.exchange.market.schemas import (
 )
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.settlement.purchases import Purchase
-from lattice_exchange.exchange.tasks import chunk_store
-from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, StoredTask, build_request_key
+from lattice_exchange.exchange.tasks.task_deletion import DELETION_PREFIX
+from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TASK_PREFIX
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION, decode_schema_version
+from lattice_exchange.recovery import plaintext_layout
 from lattice_exchange.recovery.sold_documents import list_sold_keys
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
 from lattice_exchange.store.blobs import (
@@ -30,6 +31,7 @@ from lattice_exchange.store.blobs import (
     list_chunk_keys,
 )
 from lattice_exchange.store.external_sort import ExternalSorter
+from lattice_exchange.store.groups.records import Referrer, build_record_key
 from lattice_exchange.store.key_families import KeyFamily, list_prefixes
 
 # Nothing here refers to these, and they are most of a store.
@@ -154,13 +156,21 @@ def _iterate_references(document: Document) -> Iterator[str]:
         yield f"{MANIFEST_PREFIX}schema/reference/{schema.hash}"
         for file in schema.files:
             yield from map(build_chunk_key, file.chunk_hashes)
-    elif key.startswith("task/") and document.expires_at is None:
-        yield MANIFEST_PREFIX + build_request_key(task := document.decode(StoredTask))
-        for chunk_hash in task.chunk_hashes:
-            yield _describe_copy(chunk_store.build_chunk_key(task.buyer_id, chunk_hash))
+    elif key.startswith(TASK_PREFIX) and document.expires_at is None:
+        yield from _iterate_task_references(document)
     elif key.startswith("purchase/") and (purchase := document.decode(Purchase)).result:
         model_key, digest = f"purchased-model/{name}", purchase.model_sha256
         yield model_key if digest is None else f"{MANIFEST_PREFIX}{model_key}/{digest}"
+
+
+def _iterate_task_references(document: Document) -> Iterator[str]:
+    if group_ids := document.decode(Referrer).group_ids:
+        yield from map(build_record_key, group_ids)
+    else:
+        task = document.decode(plaintext_layout.PlaintextTask)
+        yield MANIFEST_PREFIX + task.request_key
+        for chunk_hash in task.chunk_hashes:
+            yield _describe_copy(plaintext_layout.build_chunk_key(task.buyer_id, chunk_hash))
 
 
 def _iterate_evidence_references(document: Document) -> Iterator[str]:
@@ -184,9 +194,13 @@ def _decode_evidence_entries(document: Document) -> list[evidence._Entry]:
 
 
 def _describe_copy(key: str) -> str:
-    """A recorded loss stands for the lost document, and a chunk's location for its content."""
-    if key.startswith(chunk_store.LOCATION_PREFIX):
-        key = chunk_store.TASK_CHUNK_PREFIX + key.removeprefix(chunk_store.LOCATION_PREFIX)
+    """A recorded loss or deletion stands for its document, and a chunk's location for the chunk."""
+    for prefix, replacement in (
+        (plaintext_layout.LOCATION_PREFIX, plaintext_layout.TASK_CHUNK_PREFIX),
+        (DELETION_PREFIX, TASK_PREFIX),
+    ):
+        if key.startswith(prefix):
+            key = replacement + key.removeprefix(prefix)
     return f"a permanent copy of {key.removeprefix(LOST_PREFIX)}"
 
 

@@ -31,6 +31,7 @@ _PREFIXES = {
         "index/",
         "node/",
         "presence/",
+        "task-networks/",
     ),
     KeyFamily.RECOVERY: ("archive/",),
     KeyFamily.MARKET: (
@@ -58,7 +59,6 @@ _PREFIXES = {
         "task-quota/",
         "task-storage/",
         "update-usage/",
-        "upload-budget",
         "valuation/",
         # Migrations delete these.
         "joined-lineages/",
@@ -66,8 +66,16 @@ _PREFIXES = {
         "purchased-model/",
         "task-lineage/",
         "training-sets/",
+        "upload-budget",
     ),
-    KeyFamily.SOLD: ("blob-chunk/task/", "chunk-location/", "lost/", "quote/", "task/"),
+    KeyFamily.SOLD: (
+        "blob-chunk/task/",
+        "chunk-location/",
+        "lost/",
+        "quote/",
+        "task-deletion/",
+        "task/",
+    ),
 }
 
 

@@ -5,6 +5,7 @@ import functools
 import inspect
 import os
 import secrets
+import shutil
 import time
 from collections import Counter
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -30,7 +31,7 @@ from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_payments import PaymentRequest
-from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
+from lattice_exchange.protocol.api_quotes import Quote, QuoteLine, TaskRequest
 from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.seller_channel import Channel
 from lattice_exchange.protocol.gateway.seller_handshake import build_handshake_headers
@@ -45,7 +46,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
 )
 from lattice_exchange.protocol.network.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store.config import SqliteConfig, open_store
+from lattice_exchange.store.config import SqliteConfig, open_object_store, open_store
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
 from tests.audit.harness import Segment, arrange_honestly, generate_records
 
@@ -139,7 +140,10 @@ class TestMarket:
         self._stacks.append(stack)
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
-        node = ExchangeNode(load_config(config_file), store)
+        objects = await open_object_store(store_config)
+        stack.push_async_callback(objects.close)
+        node = ExchangeNode(load_config(config_file), store, objects)
+        stack.push_async_callback(node.tasks.close)
         node.workers.run_job = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_upload_job = lambda _buyer, *call, **_: asyncio.to_thread(*call)
         node.workers.run_for_buyer = lambda _buyer, _key, *call, **_: asyncio.to_thread(*call)
@@ -165,6 +169,12 @@ class TestMarket:
 
         self.nodes[index].leases.release_lease = keep_lease
         await self._stacks[index].aclose()
+
+    def destroy_store(self):
+        """Delete the database and the objects, once all nodes have stopped."""
+        shutil.rmtree(self.directory / "store.db.objects", ignore_errors=True)
+        for path in self.directory.glob("store.db*"):
+            path.unlink()
 
     def configure_nodes(self, **settings):
         for node in self.nodes:
@@ -495,4 +505,4 @@ async def load_inline_request(node, task):
                 dataset, features=features, chunk_hashes=msgspec.UNSET
             )
             request = msgspec.structs.replace(request, **{name: dataset})
-    return request
+    return TaskRequest(**msgspec.structs.asdict(request))

@@ -41,7 +41,7 @@ def count_jobs(node, crashing_name=None):
 
 async def restart_cache(node):
     """Return a new context on the directory and store of `node`, and its job counts."""
-    restarted = ExchangeNode(node.config, node.store)
+    restarted = ExchangeNode(node.config, node.store, objects=None)
     counts = count_jobs(restarted)
     await restarted.schemas.find_schema()
     await restarted.market_caches.get_cache().refresh_snapshot()

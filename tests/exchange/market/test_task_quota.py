@@ -22,7 +22,7 @@ async def test_tasks_beyond_the_free_allowance_require_a_delivered_purchase(mark
     directory = market.nodes[0].directory
     await directory.update_party(BUYER_ID, PartyUpdate(quota=Quota(tasks_per_day=1)))
     await directory.update_settings(SettingsUpdate(cents_per_point=LINE_CENTS))
-    quota = market.nodes[0].tasks._quota
+    quota = market.nodes[0].tasks.creator.task_quota
 
     async def use_allowance(name, task_count):
         for index in range(task_count):

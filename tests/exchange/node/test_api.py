@@ -186,8 +186,13 @@ def test_description_is_valid_and_lists_exactly_the_route_table(description):
 
 
 @pytest.mark.parametrize("name", ROUTES)
-def test_request_and_response_match_the_description(api, description, valid_bodies, name):
+def test_request_and_response_match_the_description(
+    cluster, client, api, description, valid_bodies, monkeypatch, name
+):
     route, body = ROUTES[name], valid_bodies.get(name)
+    if route is api_routes.DELETE_TASK:
+        task_id = create_buyer_task(cluster, client, name="deleted").task_id
+        monkeypatch.setitem(api.path_parameters, "task_id", task_id)
     operation = description["paths"][route.path][route.method.lower()]
 
     def validate_instance(instance, content):

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
+from testing.waiting import wait_until
 
 SELLER_IDS = ["s0000", "s0001"]
 
@@ -51,9 +52,9 @@ def truncate_file(path):
 @pytest.mark.parametrize(
     ("pattern", "damage_file", "is_mapped"),
     [
-        ("cache/task-*", zero_half, False),
-        ("cache/task-*", zero_half, True),
-        ("cache/task-*", truncate_file, True),
+        ("tasks/*", zero_half, False),
+        ("tasks/*", zero_half, True),
+        ("tasks/*", truncate_file, True),
         ("profiles/*", zero_half, True),
     ],
 )
@@ -76,17 +77,18 @@ def test_damaged_file_does_not_change_a_quote(
 def test_damaged_file_does_not_enter_a_new_task(
     cluster, client, expected_figures, node_directory, kind
 ):
-    paths = list(node_directory.glob(f"cache/{kind}-*"))
-    assert paths
+    def list_paths():
+        objects = cluster.state_directory.glob(f"store/*.objects/**/{kind}-*")
+        return [*node_directory.glob(f"cache/{kind}-*"), *objects]
 
-    for path in paths:
+    for path in wait_until(list_paths, f"a file of {kind} exists"):
         zero_half(path)
 
     assert get_figures(client, create_buyer_task(cluster, client, name=kind)) == expected_figures
 
 
 def test_deleted_directories_are_rebuilt(cluster, client, expected_figures, node_directory):
-    for name in ("cache", "profiles"):
+    for name in ("cache", "profiles", "tasks"):
         shutil.rmtree((node_directory / name).rename(node_directory / "deleted"))
 
     reissue_commitment(cluster, SELLER_IDS[0])

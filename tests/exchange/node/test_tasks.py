@@ -21,6 +21,7 @@ from lattice_exchange.protocol.chunks import derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.config import SqliteConfig
+from testing.tasks import save_task
 
 LABELS = np.arange(400) % 2
 ROWS = encode_dataset(np.random.default_rng(0).normal(LABELS[:, None], size=(400, 8)), LABELS)
@@ -68,7 +69,6 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
         [
             *["fit_model"] * 2,
             "hash_upload",
-            "validate_upload",
             "write_standardized_task",
             "write_task",
         ],
@@ -119,7 +119,7 @@ def test_stored_task_is_prepared_although_a_new_one_would_be_refused(tmp_path):
             encoded_request = encode_task_request(request)
             task = await node.tasks.create_task("buyer", REQUEST)
             task = replace(task, task_id=derive_task_id(request))
-            await node.tasks._task_store.save_task(task, encoded_request)
+            await save_task(node.groups, task, encoded_request)
             return load_task(await node.tasks.get_task_file("buyer", task.task_id))
 
     assert len(asyncio.run(prepare_stored_task()).validation_inputs) == 400

@@ -1,19 +1,15 @@
-"""Uploads that meet a full disk or a failing store, or that replace a sold task's lost chunk."""
+"""Uploads that meet a full disk or a failing object store."""
 
 import asyncio
 import subprocess
 import sys
 from unittest.mock import AsyncMock
 
-import numpy as np
 import pytest
 
 from lattice_exchange.exchange.tasks import storage_quota
-from lattice_exchange.exchange.tasks.chunk_store import TASK_CHUNK_PREFIX
-from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from tests.exchange.node.test_tasks import ROWS, open_node_with_buyer
+from tests.exchange.node.test_tasks import open_node_with_buyer
 
 # The file size limit fails each write as a full disk does.
 FAILED_WRITE_SCRIPT = """
@@ -22,7 +18,7 @@ from lattice_exchange.exchange.tasks.chunk_cache import ChunkCache
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory
 
 async def fail_write():
-    chunks = ChunkCache(None, None, CacheDirectory(pathlib.Path(sys.argv[1])), 0.0, None)
+    chunks = ChunkCache(None, None, CacheDirectory(pathlib.Path(sys.argv[1])))
     try:
         await chunks.cache_chunk("buyer", memoryview(bytes(2**20))[1:])
     except OSError as error:
@@ -59,7 +55,7 @@ def test_refused_uploads_do_not_use_the_quota(tmp_path, monkeypatch):
 
             with monkeypatch.context() as patch:
                 refuse = AsyncMock(side_effect=LatticeError(ErrorCode.UNAVAILABLE, "outage"))
-                patch.setattr(node.chunk_replicator, "write_chunk", refuse)
+                patch.setattr(node.groups.objects, "put_object", refuse)
                 for value in range(3):
                     with pytest.raises(LatticeError, match="outage"):
                         await upload_chunk(value)
@@ -86,7 +82,7 @@ def test_upload_with_an_unknown_outcome_is_charged_once(tmp_path, monkeypatch):
             for code in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE):
                 with monkeypatch.context() as patch:
                     fail = AsyncMock(side_effect=LatticeError(code, "outage"))
-                    patch.setattr(node.chunk_replicator, "write_chunk", fail)
+                    patch.setattr(node.groups.objects, "put_object", fail)
                     with pytest.raises(LatticeError, match="outage"):
                         await upload_chunk(0)
 
@@ -95,28 +91,3 @@ def test_upload_with_an_unknown_outcome_is_charged_once(tmp_path, monkeypatch):
             await upload_chunk(0)
 
     asyncio.run(upload_chunks())
-
-
-@pytest.mark.parametrize("repair", ["inline_upload", "chunk_upload", "another_sale"])
-def test_replaced_chunk_of_a_sold_task_is_permanent(tmp_path, repair):
-    labels = np.arange(10_000) % 2
-    features = np.random.default_rng(1).normal(labels[:, None], size=(10_000, 8))
-    request = TaskRequest(ROWS, encode_dataset(features, labels))
-
-    async def replace_chunk():
-        async with open_node_with_buyer(tmp_path) as node:
-            task = await node.tasks.create_task("buyer", request)
-            await node.tasks.retain_task("buyer", task.task_id)
-            (chunk,) = await node.store.scan_documents(TASK_CHUNK_PREFIX)
-            await node.store.delete_document(chunk.key)
-
-            if repair != "inline_upload":
-                await node.tasks.chunks.receive_chunk("buyer", chunk.value, write_behind=False)
-            if repair == "another_sale":
-                await node.tasks.retain_task("buyer", task.task_id)
-            else:
-                await node.tasks.create_task("buyer", request)
-
-            return [x.expires_at for x in await node.store.scan_documents(TASK_CHUNK_PREFIX)]
-
-    assert asyncio.run(replace_chunk()) == [None]

@@ -52,9 +52,9 @@ def remove_file(directory, name):
 async def test_content_of_any_size_is_read_by_another_process(groups, byte_count):
     content = (bytes(range(251)) * (byte_count // 251 + 1))[:byte_count]
 
-    names = await groups.write_pieces(await groups.create_group("buyer", 100), "rows", content)
+    names = await groups.write_content(await groups.create_group("buyer", 100), "rows", content)
 
-    assert await reopen_groups(groups).read_content(names) == content
+    assert await reopen_groups(groups).read_content(list(names)) == content
 
 
 async def test_node_with_another_storage_key_writes_nothing(groups):
@@ -170,3 +170,18 @@ async def test_repair_reports_lost_and_unknown_groups_and_deletes_neither(
     assert await groups.objects.list_objects() == expected_names
     found = await reopen_groups(groups).find_objects([f"label-{index}" for index in range(6)])
     assert sorted(found.values()) == sorted(names[3:])
+
+
+@pytest.mark.parametrize("is_store_empty", [False, True])
+async def test_group_without_a_record_expires_unless_the_store_is_empty(groups, is_store_empty):
+    name = await publish_content(groups, b"rows")
+    await groups.store.write_documents(
+        deletes=[*await list_keys(groups), *[FINGERPRINT_KEY] * is_store_empty]
+    )
+
+    await repair.repair_groups(groups.store, groups.objects)
+
+    await collect_all_groups(groups, time.time() + 86_400)
+    assert await groups.objects.list_objects("groups/") == [name]
+    await collect_all_groups(groups, time.time() + 1e9)
+    assert await groups.objects.list_objects("groups/") == [name] * is_store_empty

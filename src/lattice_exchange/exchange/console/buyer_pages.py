@@ -290,11 +290,17 @@ async def _render_quote(
 ) -> Response[str]:
     quote = await _get_quote(page, quote_id)
     (state,), task = await asyncio.gather(
-        read_quote_states(page.call.services, [quote]),
-        page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
+        read_quote_states(page.call.services, [quote]), _find_task(page, quote.task_id)
     )
     key_id = compute_key_id(page.call.services.signer.public_key)
     return page.render_form("quote.html", error, quote=quote, state=state, task=task, key_id=key_id)
+
+
+async def _find_task(page: PageContext, task_id: str) -> Task | None:
+    """A quote outlasts the deletion of its task."""
+    with suppress_error(ErrorCode.NOT_FOUND):
+        return await page.call_api(api_routes.GET_TASK, task_id=task_id)
+    return None
 
 
 async def _get_quote(page: PageContext, quote_id: str) -> Quote:

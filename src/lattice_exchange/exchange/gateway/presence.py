@@ -100,7 +100,7 @@ class Announcements(msgspec.Struct, frozen=True):
         redialing_seller_ids: The sellers that have just left the node, and probably still run.
         has_recent_outage: Whether the node has just refused all sellers for lack of the store.
         suspected_process_ids: The silent nodes that every other should watch.
-        chunk_holder: Its node ID and failure domain, if it keeps copies of tasks' chunks.
+        failure_domain: That of its configuration.
         has_shortage: Whether it lacks workers or disk space, which its sellers' requests need.
     """
 
@@ -114,7 +114,7 @@ class Announcements(msgspec.Struct, frozen=True):
     redialing_seller_ids: frozenset[str] = frozenset()
     has_recent_outage: bool = False
     suspected_process_ids: frozenset[str] = frozenset()
-    chunk_holder: tuple[str, str] | None = None
+    failure_domain: str | None = None
     has_shortage: bool = False
 
     def can_serve_sellers(self) -> bool:
@@ -135,7 +135,7 @@ class PresenceView:
         cache_version: Identifies the code of the profiles that this node offers, once it has all.
         has_recent_outage: See `Announcements`.
         suspected_process_ids: See `Announcements`.
-        chunk_holder: Likewise.
+        failure_domain: Likewise.
         has_shortage: Likewise.
     """
 
@@ -153,7 +153,7 @@ class PresenceView:
         self.has_recent_outage = False
         self.suspected_process_ids: frozenset[str] = frozenset()
         self._overdue_process_ids: set[str] = set()
-        self.chunk_holder: tuple[str, str] | None = None
+        self.failure_domain: str | None = None
         self.has_shortage = False
         self._policies: dict[str, tuple[Policy, ...]] = {}
         self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
@@ -242,7 +242,7 @@ class PresenceView:
             frozenset(self._redialing_ids),
             self.has_recent_outage,
             self.suspected_process_ids,
-            self.chunk_holder,
+            self.failure_domain,
             self.has_shortage,
         )
 

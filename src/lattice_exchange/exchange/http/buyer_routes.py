@@ -83,8 +83,8 @@ async def create_task(
 @implement_route(api_routes.FIND_MISSING_CHUNKS)
 async def find_missing_chunks(call: ApiCall, data: ChunkList) -> ChunkList:
     """Return those of the chunks that the caller must upload before a task can name them."""
-    chunks, buyer_id = call.services.tasks.chunks, call.identity.party_id
-    return ChunkList(await chunks.find_missing_chunks(buyer_id, data.chunk_hashes))
+    tasks, buyer_id = call.services.tasks, call.identity.party_id
+    return ChunkList(await tasks.find_missing_chunks(buyer_id, data.chunk_hashes))
 
 
 @implement_route(api_routes.UPLOAD_TASK_CHUNK)
@@ -111,6 +111,15 @@ async def list_tasks(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 async def get_task(call: ApiCall, task_id: str) -> Task:
     """Return one of the caller's tasks."""
     return await call.services.tasks.get_task(call.identity.party_id, task_id)
+
+
+@implement_route(api_routes.DELETE_TASK)
+async def delete_task(call: ApiCall, task_id: str) -> SignedDocument:
+    """Erase one of the caller's tasks, and return a signed `DeletionReceipt`.
+
+    It gives `task_in_use` while a payment or delivery needs the rows. A repeat returns the receipt.
+    """
+    return await call.services.tasks.delete_task(call.identity.party_id, task_id)
 
 
 @implement_route(api_routes.CREATE_QUOTE)
@@ -244,6 +253,7 @@ ENDPOINTS = [
     upload_task_chunk,
     list_tasks,
     get_task,
+    delete_task,
     create_quote,
     list_quotes,
     get_quote,

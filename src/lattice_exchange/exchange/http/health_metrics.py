@@ -27,17 +27,8 @@ async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
         _add_store_gauges(registry, services.store),
         _add_space_gauge(registry, services.store),
         _add_market_gauges(registry, services),
-        _add_chunk_gauge(registry, services),
     )
     return registry
-
-
-async def _add_chunk_gauge(registry: CollectorRegistry, services: ApiServices) -> None:
-    Gauge(
-        "lattice_degraded_chunks",
-        "Chunks on this node without a confirmed second copy.",
-        registry=registry,
-    ).set(await services.chunk_repairer.count_degraded_chunks())
 
 
 async def _add_store_gauges(registry: CollectorRegistry, store: Store) -> None:
@@ -56,7 +47,7 @@ async def _add_store_gauges(registry: CollectorRegistry, store: Store) -> None:
 
 
 async def _add_space_gauge(registry: CollectorRegistry, store: Store) -> None:
-    description = "Disk space that a majority of replicas has left for uploads."
+    description = "Disk space that a majority of replicas has left beyond its reserve."
     gauge = Gauge("lattice_store_spare_bytes", description, ["store"], registry=registry)
     with suppress(StoreError, TimeoutError):
         async with asyncio.timeout(_READ_TIMEOUT_SECONDS):

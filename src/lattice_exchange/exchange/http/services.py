@@ -31,7 +31,6 @@ from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
-from lattice_exchange.exchange.tasks.chunk_repair import ChunkRepairer
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.traces.recorder import TraceRecorder
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -66,7 +65,6 @@ class ApiServices:
     schemas: SchemaRegistry
     market_caches: MarketCaches
     tasks: TaskService
-    chunk_repairer: ChunkRepairer
     nodes: NodeRegistry
     selector: SellerSelector
     quotes: QuoteStore

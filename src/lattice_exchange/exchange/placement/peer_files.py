@@ -13,7 +13,7 @@ from lattice_exchange.exchange.placement.peers import PeerMethod, Peers
 from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
     CacheFile,
-    read_verified_content,
+    require_intact_file,
 )
 from lattice_exchange.protocol.errors import LatticeError
 
@@ -49,7 +49,7 @@ class PeerFiles:
                 ):
                     await asyncio.to_thread(_append_piece, file, piece)
                     offset += len(piece)
-                await asyncio.to_thread(read_verified_content, file)
+                await asyncio.to_thread(require_intact_file, file)
                 return file
         return None
 

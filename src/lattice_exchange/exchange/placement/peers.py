@@ -155,9 +155,7 @@ class Peers:
         """Return each live node's failure domain by URL. A node without one has its own."""
         nodes: list[Announcements | PresenceView]
         nodes = [self._presence, *self._presence.peer_announcements.values()]
-        return {
-            x.gateway_url: x.chunk_holder[1] if x.chunk_holder else x.gateway_url for x in nodes
-        }
+        return {x.gateway_url: x.failure_domain or x.gateway_url for x in nodes}
 
     async def find_holder(
         self,

@@ -52,6 +52,7 @@ class MarketReader:
     selector: SellerSelector
     metrics: NodeMetrics
     find_purchased_score: Callable[[str, str], Awaitable[float | None]]
+    confirm_task: Callable[[str, str], Awaitable[None]]
     _latest_credits: dict[str, Mapping[str, int]] = field(default_factory=dict)
 
     async def run_valuation(
@@ -75,11 +76,12 @@ class MarketReader:
                 predicted_view = self._build_view(selection, credits)
                 early = await stack.enter_async_context(start_subtask(value_market(predicted_view)))
             with start_span("quote.read"):
-                _, catalogue, credit, purchased_score, _ = await asyncio.gather(
+                _, catalogue, credit, purchased_score, _, _ = await asyncio.gather(
                     confirm_requesting_key(self.directory),
                     self.ledger.get_partial_catalogue(),
                     self.ledger.get_credit(buyer_id),
                     self.find_purchased_score(buyer_id, task.task_id),
+                    self.confirm_task(buyer_id, task.task_id),
                     self.selector.refresh_presence(),
                 )
                 self._latest_credits[buyer_id] = credit.cents_by_seller

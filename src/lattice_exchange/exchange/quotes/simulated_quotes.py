@@ -40,8 +40,9 @@ class SimulatedQuoteService:
 
     def __post_init__(self) -> None:
         self._inputs = SimulationInputs(self.evidence, self.mixtures, self.cache_directory)
+        # The rows go with the prepared task, whose path is their key, and so with its deletion.
         self._rows_files: MutableMapping[str, CacheFile] = FileCache(
-            _MAX_TASK_ROWS_BYTES, lambda file: file
+            _MAX_TASK_ROWS_BYTES, lambda file: file, 0, lambda path, _: not os.path.exists(path)
         )
 
     def acquire_slot(self, buyer_id: str) -> AbstractAsyncContextManager[None]:

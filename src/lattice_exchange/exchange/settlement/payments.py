@@ -238,6 +238,7 @@ class PaymentService:
         if quote.format_version != QUOTE_FORMAT_VERSION:
             message = f"quote {quote.quote_id} predates an upgrade; request a new quote"
             raise LatticeError(ErrorCode.QUOTE_OUTDATED, message)
+        await self.tasks.confirm_task(quote.buyer_id, quote.task_id)
         signed = self.signer.key_ring.attach_certificate(signed)
         purchase = Purchase(signed, self.outcome_auditor.draw_selection(quote))
         purchase = await self._purchases.create_purchase(payment_id, purchase, quote)
@@ -296,9 +297,9 @@ class PaymentService:
         return payment
 
     async def _is_task_lost(self, payment: Payment) -> bool:
-        """A signed quote outlives a restore, and its task may not."""
+        """A signed quote outlives a restore or a deletion, and its task may not."""
         task_id = payment.task_id
-        return task_id is not None and await self.tasks.find_task(payment.buyer_id, task_id) is None
+        return task_id is not None and await self.tasks.is_task_lost(payment.buyer_id, task_id)
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id

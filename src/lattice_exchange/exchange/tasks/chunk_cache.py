@@ -1,86 +1,62 @@
-"""A node's files of recent chunks. Workers read them while their copies are being written."""
+"""A node's files of recent chunks. Workers read them while their objects are being written."""
 
 import asyncio
-from collections import Counter
+import time
 from collections.abc import Mapping, MutableMapping, Sequence
+from contextlib import suppress
 from weakref import WeakValueDictionary
 
 from lattice_exchange.exchange.background import map_concurrently
-from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.tasks.chunk_directory import ChunkId
-from lattice_exchange.exchange.tasks.chunk_replication import (
-    CONCURRENT_TRANSFER_COUNT,
-    ChunkReplicator,
-)
-from lattice_exchange.exchange.tasks.chunk_store import build_chunk_key
+from lattice_exchange.exchange.tasks.chunk_writer import MIN_COUNTED_BYTES, ChunkWriter
 from lattice_exchange.exchange.tasks.file_cache import FileCache
-from lattice_exchange.exchange.tasks.storage_quota import StorageQuota
 from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
     CacheFile,
     FilePath,
-    read_object,
     save_bytes,
 )
-from lattice_exchange.exchange.workers.fair_slots import FairSlots
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, UPLOAD_CHUNK_BYTES
-from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES, hash_chunk
+from lattice_exchange.protocol.chunks import hash_chunk
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import MarketClock
+from lattice_exchange.store.groups.encryption import parse_label
+from lattice_exchange.store.groups.group_store import (
+    CONCURRENT_TRANSFER_COUNT,
+    LOSS_ERRORS,
+    GroupStore,
+    withdraw_objects,
+)
+
+# The files are plaintext. No deletion has to find them, because none outlasts its use by more.
+IDLE_SECONDS = 25.0
 
 _MAX_CACHED_BYTES = MAX_TASK_BYTES
-# Beyond this many unfinished writes of a buyer, each of its uploads waits for its write.
-_MAX_PENDING_WRITE_COUNT = 32
-# Beyond this many of all buyers, only a buyer without one may upload a chunk.
-MAX_TOTAL_PENDING_WRITE_COUNT = 128
-_RETRY_AFTER_SECONDS = 1.0
-# A smaller chunk counts as this much, which bounds the number of files and documents.
-_MIN_COUNTED_BYTES = MAX_INLINE_BYTES
 
 
 class ChunkCache:
-    """Receives, stores and fetches chunks. A new one is stored for `retention_seconds`."""
+    """Receives chunks, and fetches those that this node lacks."""
 
     def __init__(
-        self,
-        replicator: ChunkReplicator,
-        quota: StorageQuota,
-        cache_directory: CacheDirectory,
-        retention_seconds: float,
-        clock: MarketClock,
+        self, groups: GroupStore, writer: ChunkWriter, cache_directory: CacheDirectory
     ) -> None:
-        self._replicator = replicator
-        self._quota = quota
+        self.writer = writer
+        self._groups = groups
         self._cache_directory = cache_directory
-        self._retention_seconds = retention_seconds
-        self._clock = clock
         # A file is found as long as it is recent, or a request or a write refers to it.
-        self._files = WeakValueDictionary[str, CacheFile]()
-        self._recent_files: MutableMapping[str, CacheFile] = FileCache(
-            _MAX_CACHED_BYTES, lambda file: file, _MIN_COUNTED_BYTES
+        self._files = WeakValueDictionary[tuple[str, str], CacheFile]()
+        self._recent_files: MutableMapping[str, tuple[CacheFile, float]] = FileCache(
+            _MAX_CACHED_BYTES,
+            lambda entry: entry[0],
+            MIN_COUNTED_BYTES,
+            lambda _, entry: time.monotonic() - entry[1] > IDLE_SECONDS,
         )
-        self._transfer_slots = FairSlots(CONCURRENT_TRANSFER_COUNT)
-        self._writes: KeyedTasks[None] = KeyedTasks("write_chunk")
-        self._pending_counts: Counter[str] = Counter()
-
-    async def find_missing_chunks(self, buyer_id: str, chunk_hashes: Sequence[str]) -> list[str]:
-        """Return the hashes that are not durable, once this node's writes of them have ended."""
-        keys = (build_chunk_key(buyer_id, chunk_hash) for chunk_hash in chunk_hashes)
-        if writes := [write for key in keys if (write := self._writes.get_task(key))]:
-            await asyncio.wait(writes)
-        return await self._replicator.find_missing_chunks(buyer_id, chunk_hashes)
 
     async def receive_chunk(self, buyer_id: str, content: bytes, *, write_behind: bool) -> str:
         """Cache and store a chunk, and return its hash. Raises `RateLimitError`."""
-        counts = self._pending_counts
-        if counts[buyer_id] and counts.total() >= MAX_TOTAL_PENDING_WRITE_COUNT:
-            message = f"this node has yet to store {counts.total()} uploaded chunks"
-            raise RateLimitError(message, _RETRY_AFTER_SECONDS)
+        self.writer.require_capacity(buyer_id)
         chunk_hash, file = await self.cache_chunk(buyer_id, content)
-        write = self._start_write(buyer_id, chunk_hash, file)
-        if not write_behind or self._pending_counts[buyer_id] >= _MAX_PENDING_WRITE_COUNT:
-            await asyncio.shield(write)
+        await self.writer.write_chunk(
+            buyer_id, chunk_hash, file, len(content), write_behind=write_behind
+        )
         return chunk_hash
 
     async def cache_chunk(
@@ -94,10 +70,8 @@ class ChunkCache:
             return chunk_hash or hash_chunk(content)
 
         chunk_hash = await asyncio.to_thread(write_file)
-        key = build_chunk_key(buyer_id, chunk_hash)
-        if (existing := self._files.get(key)) is not None and existing.exists():
-            file = existing
-        self._files[key] = self._recent_files[key] = file
+        file = self._find_file(buyer_id, chunk_hash) or file
+        self._keep_file(buyer_id, chunk_hash, file)
         return chunk_hash, file
 
     async def cache_file(self, buyer_id: str, path: FilePath) -> list[tuple[str, CacheFile]]:
@@ -108,58 +82,51 @@ class ChunkCache:
                 chunks.append(await self.cache_chunk(buyer_id, content))
         return chunks
 
-    async def load_files(self, buyer_id: str, chunk_hashes: Sequence[str]) -> dict[str, CacheFile]:
-        """Return the file of each chunk by its hash, or raise `not_found`."""
-        files = {}
+    async def load_files(
+        self, buyer_id: str, chunk_hashes: Sequence[str], object_names: Sequence[str] | None = None
+    ) -> dict[str, CacheFile]:
+        """Return the file of each chunk by its hash, or raise `not_found`.
 
-        async def load_file(chunk_hash: str) -> None:
-            file = self._files.get(build_chunk_key(buyer_id, chunk_hash))
-            if file is None or not file.exists():
-                content = await self._replicator.read_chunk(ChunkId(buyer_id, chunk_hash))
-                _, file = await self.cache_chunk(buyer_id, content, chunk_hash)
-            files[chunk_hash] = file
-
-        # The cached files go first, because a fetched one could evict them.
-        ordered = sorted(
-            chunk_hashes, key=lambda x: build_chunk_key(buyer_id, x) not in self._files
-        )
-        await map_concurrently(load_file, ordered, CONCURRENT_TRANSFER_COUNT)
+        `object_names` are those of a stored task. By default, any of the buyer's uploads serves.
+        """
+        files = {x: file for x in chunk_hashes if (file := self._find_file(buyer_id, x))}
+        if uncached_hashes := [x for x in dict.fromkeys(chunk_hashes) if x not in files]:
+            if object_names is None:
+                found_names = await self.writer.find_chunks(buyer_id, uncached_hashes)
+                object_names = list(found_names.values())
+            names_by_label: dict[str, list[str]] = {}
+            for name in object_names:
+                names_by_label.setdefault(parse_label(name), []).append(name)
+            files |= await self._fetch_files(buyer_id, uncached_hashes, names_by_label)
         return files
 
-    async def store_files(self, buyer_id: str, files: Mapping[str, FilePath]) -> None:
-        """Return once each chunk of `files` is durable."""
+    async def _fetch_files(
+        self, buyer_id: str, chunk_hashes: Sequence[str], names_by_label: Mapping[str, list[str]]
+    ) -> dict[str, CacheFile]:
+        """Try every chunk, so that one further upload replaces all that are lost."""
+        files, lost_names = {}, []
+        derive_label = self._groups.storage_key.derive_label
 
-        async def store_file(chunk_hash: str) -> None:
-            await asyncio.shield(self._start_write(buyer_id, chunk_hash, files[chunk_hash]))
+        async def fetch_file(chunk_hash: str) -> None:
+            for name in names_by_label.get(derive_label(buyer_id, chunk_hash), ()):
+                with suppress(*LOSS_ERRORS):
+                    content = await self._groups.read_object(name, chunk_hash)
+                    _, files[chunk_hash] = await self.cache_chunk(buyer_id, content, chunk_hash)
+                    return
+                lost_names.append(name)
 
-        missing_hashes = await self.find_missing_chunks(buyer_id, list(files))
-        await map_concurrently(store_file, missing_hashes, CONCURRENT_TRANSFER_COUNT)
+        await map_concurrently(fetch_file, chunk_hashes, CONCURRENT_TRANSFER_COUNT)
+        await withdraw_objects(self._groups.store, lost_names)
+        if missing_hash := next((x for x in chunk_hashes if x not in files), None):
+            # A whole hash in a log would be the secret of the chunk's key.
+            message = f"buyer {buyer_id} has no chunk {missing_hash[:12]}...; upload it again"
+            raise LatticeError(ErrorCode.NOT_FOUND, message)
+        return files
 
-    async def close(self) -> None:
-        """Cancel the unfinished writes."""
-        await self._writes.close()
+    def _find_file(self, buyer_id: str, chunk_hash: str) -> CacheFile | None:
+        file = self._files.get((buyer_id, chunk_hash))
+        return file if file is not None and file.exists() else None
 
-    def _start_write(self, buyer_id: str, chunk_hash: str, file: FilePath) -> asyncio.Task[None]:
-        key = build_chunk_key(buyer_id, chunk_hash)
-        return self._writes.start_task(key, self._write_chunk, buyer_id, chunk_hash, file)
-
-    async def _write_chunk(self, buyer_id: str, chunk_hash: str, file: FilePath) -> None:
-        self._pending_counts[buyer_id] += 1
-        try:
-            async with self._transfer_slots.acquire_slot(buyer_id):
-                content = await asyncio.to_thread(_read_content, file)
-                byte_count = max(len(content), _MIN_COUNTED_BYTES)
-                async with self._quota.reserve_bytes(buyer_id, chunk_hash, byte_count):
-                    expires_at = self._clock() + self._retention_seconds
-                    await self._replicator.write_chunk(
-                        ChunkId(buyer_id, chunk_hash), content, expires_at
-                    )
-        finally:
-            self._pending_counts[buyer_id] -= 1
-
-
-def _read_content(file: FilePath) -> bytes:
-    try:
-        return bytes(read_object(file))
-    except OSError:
-        raise LatticeError(ErrorCode.UNAVAILABLE, "the node has lost the file of a chunk") from None
+    def _keep_file(self, buyer_id: str, chunk_hash: str, file: CacheFile) -> None:
+        self._files[buyer_id, chunk_hash] = file
+        self._recent_files[f"{buyer_id}/{chunk_hash}"] = file, time.monotonic()

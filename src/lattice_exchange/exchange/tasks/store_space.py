@@ -1,14 +1,15 @@
-"""Refuses uploads before they fill a store's disks, which would stop its payments too."""
+"""Refuses uploads before they fill the object store, which would stop deliveries too."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from cachetools import TTLCache
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.store.base import Store
+from lattice_exchange.objects.base import ObjectStore
 
-# Room for two of the largest tasks. `deploy/prometheus/alerts.yml` warns above this figure.
+# Room for the largest task. `deploy/prometheus/alerts.yml` warns above this figure.
 MAX_HEADROOM_BYTES = 2**32
 
 # The store's reserve covers what all nodes write within this time.
@@ -17,28 +18,29 @@ _RETRY_AFTER_SECONDS = 5.0
 
 
 class StoreSpace:
-    """Reads the store's `read_spare_bytes` while uploads arrive.
+    """Reads the object store's `measure_spare_bytes` while uploads arrive.
 
     A buyer must leave any others as many bytes as it has uploaded, up to `MAX_HEADROOM_BYTES`.
     """
 
     def __init__(
         self,
-        store: Store,
+        objects: ObjectStore,
         read_uploaded_bytes: Callable[[str], Awaitable[int]],
         has_other_buyers: Callable[[str], bool],
     ) -> None:
-        self._store = store
+        self._objects = objects
         self._read_uploaded_bytes = read_uploaded_bytes
         self._has_other_buyers = has_other_buyers
-        self._spare_bytes: TTLCache[Store, int] = TTLCache(1, _MAX_READING_AGE_SECONDS)
+        self._spare_bytes: TTLCache[None, float] = TTLCache(1, _MAX_READING_AGE_SECONDS)
         self._lock = asyncio.Lock()
 
     async def require_space(self, buyer_id: str, byte_count: int) -> None:
         """Raise `RateLimitError` unless the store can take `byte_count`."""
         async with self._lock:
-            if (spare_bytes := self._spare_bytes.get(self._store)) is None:
-                spare_bytes = self._spare_bytes[self._store] = await self._store.read_spare_bytes()
+            if (spare_bytes := self._spare_bytes.get(None)) is None:
+                reading = await self._objects.measure_spare_bytes()
+                spare_bytes = self._spare_bytes[None] = math.inf if reading is None else reading
         if spare_bytes < byte_count:
             message = "the store has no disk space for uploads; ask the operator to enlarge it"
             raise RateLimitError(message, _RETRY_AFTER_SECONDS)

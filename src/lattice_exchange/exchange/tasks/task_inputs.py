@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -14,12 +15,11 @@ from lattice_exchange.exchange.tasks.task_jobs import TaskUpload
 from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
     CacheFile,
-    read_object,
     save_bytes,
 )
 from lattice_exchange.exchange.workers.worker_pool import LARGE_VALIDATION_ROW_COUNT
 from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_request
-from lattice_exchange.protocol.chunks import iterate_converted_chunks, split_request
+from lattice_exchange.protocol.chunks import split_request
 
 LARGE_TASK_VALUE_COUNT = 2**25
 LARGE_TRAINING_ROW_COUNT = 50_000
@@ -72,35 +72,17 @@ class UploadLoader:
     chunks: ChunkCache
     cache_directory: CacheDirectory
 
-    async def load_upload(self, buyer_id: str, split: SplitRequest) -> TaskUpload:
-        """Return the files of `split`, or raise `not_found` if the buyer lacks a chunk."""
+    async def load_upload(
+        self, buyer_id: str, split: SplitRequest, object_names: Sequence[str] | None = None
+    ) -> TaskUpload:
+        """Return the files of `split`, or raise as `ChunkCache.load_files` does."""
         schema = await self.schemas.require_schema(split.request.get_schema_version())
         context_file = await self.market_caches.get_cache(schema.version).get_context_file()
         files: dict[str, CacheFile] = {}
         for chunk_hash, content in split.inline_chunks.items():
             _, files[chunk_hash] = await self.chunks.cache_chunk(buyer_id, content, chunk_hash)
         other_hashes = [x for x in split.request.list_chunk_hashes() if x not in files]
-        files |= await self.chunks.load_files(buyer_id, other_hashes)
+        files |= await self.chunks.load_files(buyer_id, other_hashes, object_names)
         request_file = self.cache_directory.allocate_file("request")
         await asyncio.to_thread(save_bytes, split.encoded_request, request_file)
         return TaskUpload(request_file, files, context_file, schema.input_width, schema.class_names)
-
-    async def convert_chunks(
-        self, buyer_id: str, request: TaskRequest, upload: TaskUpload, stored_request: TaskRequest
-    ) -> dict[str, CacheFile]:
-        """Return the chunks of `stored_request`, from the same rows in the form of `request`."""
-        files = {}
-        for dataset, stored_dataset in (
-            (request.train, stored_request.train),
-            (request.validation, stored_request.validation),
-        ):
-            if stored_dataset.chunk_hashes:
-                contents = iterate_converted_chunks(
-                    dataset,
-                    stored_dataset.get_dtype(),
-                    lambda chunk_hash: bytes(read_object(upload.chunk_files[chunk_hash])),
-                )
-                while content := await asyncio.to_thread(next, contents, None):
-                    chunk_hash, file = await self.chunks.cache_chunk(buyer_id, content)
-                    files[chunk_hash] = file
-        return files

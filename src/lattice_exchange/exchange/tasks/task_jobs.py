@@ -12,7 +12,6 @@ from lattice_exchange.exchange.tasks.task_validation import decode_task, validat
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.chunks import derive_task_id
-from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit
 from lattice_exchange.valuation.tasks.standardized_task import standardize_task
@@ -57,17 +56,19 @@ def hash_upload(upload: TaskUpload) -> str:
     return derive_task_id(upload.load_request(), upload.load_chunk)
 
 
-def validate_upload(upload: TaskUpload, model: ModelSpec) -> list[str]:
-    """Refuse a new task before anything is trained on it, or return its subgroup names."""
-    data, group_names = upload.decode_request()
-    validate_new_task(data, model, len(upload.class_names))
-    return group_names
+def write_standardized_task(upload: TaskUpload, rows_file: FilePath, is_new: bool) -> list[str]:
+    """Write the `StandardizedTask` that the later jobs map, and return its subgroup names.
 
-
-def write_standardized_task(upload: TaskUpload, rows_file: FilePath) -> None:
-    """Write the `StandardizedTask` that the later jobs map."""
-    data, _ = upload.decode_request()
+    A new task is refused here, before anything is trained on it.
+    """
+    request = upload.load_request()
+    data, group_names = decode_task(
+        request, upload.input_width, upload.class_names, upload.load_chunk
+    )
+    if is_new:
+        validate_new_task(data, request.model, len(upload.class_names))
     save_object(standardize_task(load_shared_object(upload.context_file), data), rows_file)
+    return group_names
 
 
 def fit_model(rows_file: FilePath, fits: Sequence[TaskFit], networks_file: FilePath) -> None:
@@ -81,17 +82,10 @@ def write_task(
     trained_files: Sequence[FilePath],
     task_file: FilePath,
     networks_file: FilePath,
-) -> bool:
-    """Prepare the task, training only the networks that `trained_files` lack.
-
-    Returns:
-        Whether all networks were written to `networks_file`. They are not if one of
-        `trained_files` already has them.
-    """
+) -> None:
+    """Prepare the task, training only the networks that `trained_files` lack. Write them all."""
     parts: list[TrainedNetworks] = list(map(load_object, trained_files))
     networks = {key: network for part in parts for key, network in part.items()}
     context = load_shared_object(context_file)
     save_object(prepare_task(context, load_object(rows_file), networks=networks), task_file)
-    if has_new_networks := all(len(part) < len(networks) for part in parts):
-        save_object(networks, networks_file)
-    return has_new_networks
+    save_object(networks, networks_file)

@@ -1,13 +1,13 @@
 """Prepares tasks in the workers. Tasks with the same training rows and model train only once."""
 
-from collections.abc import Callable, Coroutine
+import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Any
 
-from lattice_exchange.exchange.background import gather_or_cancel, start_subtask
+from lattice_exchange.exchange.background import gather_or_cancel
 from lattice_exchange.exchange.placement.peers import Peers
 from lattice_exchange.exchange.placement.preparations import select_priority
-from lattice_exchange.exchange.tasks.network_store import NetworkStore
+from lattice_exchange.exchange.tasks.derived_files import DerivedFiles
 from lattice_exchange.exchange.tasks.task_inputs import SplitRequest
 from lattice_exchange.exchange.tasks.task_jobs import (
     TaskUpload,
@@ -20,57 +20,73 @@ from lattice_exchange.exchange.workers.worker_pool import ArgumentsT, ResultT, W
 from lattice_exchange.valuation.tasks.free_alternative import group_task_fits
 
 
-@dataclass
+@dataclass(frozen=True)
 class TaskPreparer:
-    """Reuses the networks that any node has trained on the same rows."""
+    """What a `Preparation` needs of its node."""
 
     workers: WorkerPool
     cache_directory: CacheDirectory
-    network_store: NetworkStore
+    derived_files: DerivedFiles
     peers: Peers
 
-    async def prepare_task(
+
+class Preparation:
+    """The jobs of one task. Only a new task is validated, because a stored one may await a sale."""
+
+    def __init__(
         self,
+        preparer: TaskPreparer,
         buyer_id: str,
         split: SplitRequest,
         upload: TaskUpload,
         *,
-        is_restoration: bool = False,
-    ) -> CacheFile:
-        """Return the file of the `PreparedTask`. New networks are published in the background."""
+        is_new: bool,
+    ) -> None:
+        self._preparer = preparer
+        self._buyer_id = buyer_id
+        self._split = split
+        self._upload = upload
+        self._is_new = is_new
+        self._rows_file = preparer.cache_directory.allocate_file("rows")
 
-        def run_job(
-            function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
-        ) -> Coroutine[Any, Any, ResultT]:
-            priority = select_priority(self.peers, is_restoration=is_restoration)
-            return self.workers.run_upload_job(
-                buyer_id, function, *arguments, is_large=split.is_large, priority=priority
-            )
+    async def standardize_rows(self) -> list[str]:
+        """Run the first job, and return the task's subgroup names."""
+        return await self._run_job(
+            write_standardized_task, self._upload, self._rows_file, self._is_new
+        )
 
-        allocate_file = self.cache_directory.allocate_file
-        rows_file, task_file, networks_file = map(allocate_file, ("rows", "task", "networks"))
-        # Without `buyer_id`, a fast upload would reveal that another buyer has the rows.
-        key = f"networks/{buyer_id}/{split.training_hash}"
-        async with start_subtask(self.network_store.find_file(key)) as lookup:
-            await run_job(write_standardized_task, upload, rows_file)
-            trained_file = await lookup
+    async def train_task(self, standardization: Awaitable[object]) -> tuple[CacheFile, CacheFile]:
+        """Return the files of the `PreparedTask` and its networks, once `standardization` ends."""
+        upload, allocate_file = self._upload, self._preparer.cache_directory.allocate_file
+        lookup = self._preparer.derived_files.find_networks
+        trained_file, _ = await asyncio.gather(
+            lookup(self._buyer_id, self._split.training_hash), standardization
+        )
         if trained_file:
             trained_files = [trained_file]
         else:
-            model = split.request.model.get_nearest_fast_model()
+            model = self._split.request.model.get_nearest_fast_model()
             groups = group_task_fits(model, upload.input_width)
             trained_files = [allocate_file("networks") for _ in groups]
             await gather_or_cancel(
-                run_job(fit_model, rows_file, fits, file)
+                self._run_job(fit_model, self._rows_file, fits, file)
                 for fits, file in zip(groups, trained_files, strict=True)
             )
-        has_new_networks = await run_job(
-            write_task, upload.context_file, rows_file, trained_files, task_file, networks_file
+        task_file, networks_file = allocate_file("task"), allocate_file("networks")
+        await self._run_job(
+            write_task,
+            upload.context_file,
+            self._rows_file,
+            trained_files,
+            task_file,
+            networks_file,
         )
-        if has_new_networks:
-            self.network_store.publish_file(key, networks_file)
-        return task_file
+        return task_file, networks_file
 
-    async def close(self) -> None:
-        """Cancel the unfinished publications."""
-        await self.network_store.close()
+    async def _run_job(
+        self, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        priority = select_priority(self._preparer.peers, is_restoration=not self._is_new)
+        return await self._preparer.workers.run_upload_job(
+            self._buyer_id, function, *arguments, is_large=self._split.is_large, priority=priority
+        )

@@ -30,17 +30,23 @@ from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.placement import peers
 from lattice_exchange.exchange.placement.preparations import PreparationQueue
 from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
-from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
+from lattice_exchange.exchange.signing.key_files import (
+    KeyFiles,
+    load_derivation_secret,
+    load_storage_key,
+)
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
 from lattice_exchange.exchange.signing.ring_store import RING_PREFIX
 from lattice_exchange.exchange.traces import recorder
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
 from lattice_exchange.exchange.workers.worker_pool import NodeLoad, WorkerPool
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.network.tls import TlsFiles
 from lattice_exchange.store import events
 from lattice_exchange.store.base import MarketClock, Store
+from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.leases import LeaseManager
 
 Loop = Coroutine[Any, Any, None]
@@ -56,7 +62,7 @@ _STANDBY_NODE_COUNT = 3
 class CoreServices(ABC):
     """The first layer of a node."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+    def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
         self.cache_directory = CacheDirectory(Path(config.data_directory) / "cache")
         self.config = config
         self.store = store
@@ -67,6 +73,7 @@ class CoreServices(ABC):
         self.leases = LeaseManager(store, config.node_id)
         self.signer = NodeSigner(store, KeyFiles.locate_files(config))
         self.derivation_secret = load_derivation_secret(config)
+        self.groups = GroupStore(store, objects, load_storage_key(config))
         self.metrics = NodeMetrics()
         self.traces = recorder.TraceRecorder(
             config.node_id,
@@ -171,6 +178,7 @@ class CoreServices(ABC):
         config, store = self.config, self.store
         self.outages = OutageTracker(self.clock)
         self.presence = PresenceView(config.node_id, config.gateway_url, config.api_url)
+        self.presence.failure_domain = config.failure_domain
         self.roster_publisher = rosters.RosterPublisher(
             store, self.events, self.presence, self.outages
         )

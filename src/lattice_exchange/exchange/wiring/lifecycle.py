@@ -15,7 +15,7 @@ from lattice_exchange.exchange.workers.kernel_cache import store_uncached_kernel
 from lattice_exchange.exchange.workers.shared_cache import TABLE_CACHE_SHARE, create_cache_memory
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import StoreConfig, open_store
+from lattice_exchange.store.config import StoreConfig, open_object_store, open_store
 
 
 @asynccontextmanager
@@ -28,7 +28,9 @@ async def open_node(
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(_connect_store(config.store))
         progress = await migrate_store(store)
-        node = ExchangeNode(config, store)
+        objects = await open_object_store(config.store)
+        stack.push_async_callback(objects.close)
+        node = ExchangeNode(config, store, objects)
         stack.push_async_callback(node.traces.close)
         stack.push_async_callback(node.ledger.close)
         node.cluster_version.progress = progress

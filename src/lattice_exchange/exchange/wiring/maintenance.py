@@ -5,10 +5,12 @@ import asyncio
 from lattice_exchange.exchange.background import run_periodically
 from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
 from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.tasks.group_upkeep import REPAIR_INTERVAL_SECONDS
 from lattice_exchange.exchange.training import reservations, runner
 from lattice_exchange.exchange.wiring.settlement import SettlementServices
 from lattice_exchange.store import leases
 from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.store.groups.collection import COLLECTION_INTERVAL_SECONDS
 
 _PURGE_INTERVAL_SECONDS = 10.0
 
@@ -31,6 +33,8 @@ async def run_maintenance(node: SettlementServices, _: Fence) -> None:
             node.withdrawals.reconcile_approvals, suspensions.RECONCILE_INTERVAL_SECONDS
         ),
         run_periodically(node.runner.delete_ended_jobs, runner.SWEEP_INTERVAL_SECONDS),
+        run_periodically(node.group_upkeep.collect_groups, COLLECTION_INTERVAL_SECONDS),
+        run_periodically(node.group_upkeep.repair_groups, REPAIR_INTERVAL_SECONDS),
         run_periodically(node.leases.delete_abandoned_leases, leases.SWEEP_INTERVAL_SECONDS),
         _run_purges(node.store),
     )

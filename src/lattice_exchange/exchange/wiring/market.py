@@ -17,6 +17,7 @@ from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.wiring.core import REFRESH_DELAY_SECONDS, CoreServices, Loop
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory
 from lattice_exchange.ledger.keys import CATALOGUE_PREFIX
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.store.base import Store
 
@@ -24,8 +25,8 @@ from lattice_exchange.store.base import Store
 class MarketServices(CoreServices):
     """Adds the market's caches and the selection of sellers."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
-        super().__init__(config, store)
+    def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
+        super().__init__(config, store, objects)
         self.schemas = SchemaRegistry(store, self.workers)
         self.market_caches = MarketCaches(
             self.evidence, partial(self._create_market_cache, self.cache_directory)

@@ -44,7 +44,6 @@ class ExchangeNode(SettlementServices):
             schemas=self.schemas,
             market_caches=self.market_caches,
             tasks=self.tasks,
-            chunk_repairer=self.chunk_repairer,
             nodes=self.nodes,
             selector=self.selector,
             quotes=self.quotes,

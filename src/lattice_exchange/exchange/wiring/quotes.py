@@ -11,6 +11,7 @@ from lattice_exchange.exchange.quotes.valuation_router import ValuationRouter
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.wiring.core import Loop
 from lattice_exchange.exchange.wiring.tasks import TaskServices
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.store.base import Store
 
 _JOB_RESUME_INTERVAL_SECONDS = 2.0
@@ -19,8 +20,8 @@ _JOB_RESUME_INTERVAL_SECONDS = 2.0
 class QuoteServices(TaskServices):
     """Adds valuations."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
-        super().__init__(config, store)
+    def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
+        super().__init__(config, store, objects)
         self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
         self.quote_service = QuoteService(
             clock=self.clock,
@@ -38,6 +39,7 @@ class QuoteServices(TaskServices):
                 self.selector,
                 self.metrics,
                 PurchaseStore(store).find_purchased_score,
+                self.tasks.confirm_task,
             ),
         )
         self.valuations = ValuationRouter(

@@ -27,6 +27,7 @@ from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.wiring.core import Loop
 from lattice_exchange.exchange.wiring.quotes import QuoteServices
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.network.certificates import CertificateAuthority
 from lattice_exchange.store.base import Store
 
@@ -34,8 +35,8 @@ from lattice_exchange.store.base import Store
 class SellerServices(QuoteServices):
     """Adds everything that a seller's connection reaches."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
-        super().__init__(config, store)
+    def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
+        super().__init__(config, store, objects)
         self._build_training()
         self._build_audits()
         self._build_enrollment()

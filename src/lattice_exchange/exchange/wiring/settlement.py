@@ -19,14 +19,15 @@ from lattice_exchange.exchange.wiring.core import Loop
 from lattice_exchange.exchange.wiring.sellers import SellerServices
 from lattice_exchange.exchange.wiring.singletons import run_on_one_node
 from lattice_exchange.ledger.keys import UNDELIVERED_PREFIX
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.store.base import Fence, Store
 
 
 class SettlementServices(SellerServices):
     """Adds payments, transfers and deliveries."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
-        super().__init__(config, store)
+    def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
+        super().__init__(config, store, objects)
         self.training_jobs = TrainingJobService(
             store=self.store,
             leases=self.leases,

@@ -31,6 +31,7 @@ from lattice_exchange.exchange.workers.aligned_pickles import decode_content, en
 
 _CHECKSUM = struct.Struct("<Q")
 _MIN_BACKGROUND_RELEASE_BYTES = 2**22
+_BLOCK_BYTES = 2**20
 
 _Signature = tuple[int, int] | None
 
@@ -164,6 +165,19 @@ def read_verified_content(path: FilePath) -> bytes:
     content = Path(path).read_bytes()
     _require_intact_content(memoryview(content), path)
     return content
+
+
+def require_intact_file(path: FilePath) -> None:
+    """Like `read_verified_content`, but in constant memory and without a result."""
+    checksum = xxh3_64()
+    with open(path, "rb") as file:
+        remaining_bytes = os.fstat(file.fileno()).st_size - _CHECKSUM.size
+        while remaining_bytes > 0 and (block := file.read(min(_BLOCK_BYTES, remaining_bytes))):
+            checksum.update(block)
+            remaining_bytes -= len(block)
+        if file.read() != _CHECKSUM.pack(checksum.intdigest()):
+            _delete_file(path)
+            raise OSError(f"the cache file {os.fspath(path)} is damaged")
 
 
 def read_object(path: FilePath) -> Any:

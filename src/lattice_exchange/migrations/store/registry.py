@@ -5,6 +5,7 @@ from lattice_exchange.migrations.store.credit import convert_payments_to_credit
 from lattice_exchange.migrations.store.lineages import delete_lineage_documents
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.migrations.store.model_files import convert_purchased_models
+from lattice_exchange.migrations.store.task_objects import begin_task_conversion
 from lattice_exchange.migrations.store.transfer_spellings import index_transfer_spellings
 from lattice_exchange.store.base import Store
 
@@ -24,4 +25,5 @@ MIGRATIONS: tuple[Migration, ...] = (
     Migration("release_0_5_0"),
     Migration("release_0_6_0"),
     Migration("buyer_stores", convert_with_config=merge_buyer_stores),
+    Migration("task_objects", convert_with_config=begin_task_conversion),
 )

@@ -17,6 +17,7 @@ from lattice_exchange.exchange.cluster_version import (
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.node_registry import NodeRegistry, require_stopped_nodes
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.migrations.store import task_objects
 from lattice_exchange.migrations.store.migration import Migration
 from lattice_exchange.migrations.store.registry import MIGRATIONS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -81,7 +82,10 @@ async def wait_until_migrated(store: Store, config: ExchangeConfig | None) -> Mi
 
     async def migrate_restored_store() -> MigrationProgress:
         await require_finished_restore(store)
-        return await migrate_store(store, config, MIGRATIONS)
+        progress = await migrate_store(store, config, MIGRATIONS)
+        if config is not None:
+            await _finish_task_conversion(store, config)
+        return progress
 
     return await wait_for_store(migrate_restored_store)
 
@@ -96,6 +100,17 @@ async def wait_for_store(call: Callable[[], Awaitable[T]]) -> T:
                 raise
             structlog.get_logger().warning("waiting_for_store", error=str(error))
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+async def _finish_task_conversion(store: Store, config: ExchangeConfig) -> None:
+    """Convert what a restore has left, and the chunks on this node's disk."""
+    leases = LeaseManager(store, _LEASE_NAME)
+    convert_tasks = partial(task_objects.convert_tasks, store, config)
+    while await task_objects.is_conversion_pending(store):
+        if await leases.run_exclusively(_LEASE_NAME, lambda _: convert_tasks(), _LEASE_SECONDS):
+            break
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    await task_objects.import_held_chunks(store, config)
 
 
 async def _try_migrations(

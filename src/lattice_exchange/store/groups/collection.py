@@ -48,20 +48,25 @@ async def collect_groups(store: Store, objects: ObjectStore, now: float) -> None
         after = keys[-1]
 
 
-async def erase_groups(store: Store, objects: ObjectStore, group_ids: Collection[str]) -> None:
-    """Delete the keys and the objects of those of `group_ids` that are dead, without a delay."""
+async def erase_groups(store: Store, objects: ObjectStore, group_ids: Collection[str]) -> bool:
+    """Delete the keys and the objects of those of `group_ids` that are dead, without a delay.
+
+    Returns:
+        Whether every disk has removed its copies. Otherwise a repair does, once the disk is back.
+    """
     while True:
         update = GroupUpdate(store)
         await update.read_documents(group_ids=group_ids)
-        groups = [x for x in update.groups.values() if x.is_dead and not x.is_erased]
+        groups = [x for x in update.groups.values() if x.is_dead]
         paths = [path for x in groups for path in (x.key_name, build_object_path(x.group_id))]
-        await asyncio.gather(*map(objects.delete_objects, paths))
+        is_complete = all(await asyncio.gather(*map(objects.delete_objects, paths)))
+        groups = [group for group in groups if not group.is_erased]
         deletes = await list_label_keys(store, [name for x in groups for name in x.object_names])
         for group in groups:
             deletes.append(CACHE_PREFIX + group.group_id)
             update.groups[group.group_id] = replace(group, is_erased=True, object_names=())
         if await update.commit_changes(deletes=deletes):
-            return
+            return is_complete
 
 
 async def _process_entry(store: Store, objects: ObjectStore, entry_key: str, now: float) -> None:
@@ -81,7 +86,8 @@ async def _process_entry(store: Store, objects: ObjectStore, entry_key: str, now
             if group.is_erased:
                 due_time += TOMBSTONE_SECONDS
             elif due_time <= now:
-                return await erase_groups(store, objects, [group_id])
+                await erase_groups(store, objects, [group_id])
+                return
         if group.is_erased and due_time is not None and due_time <= now:
             deletes += [build_record_key(group_id), CACHE_PREFIX + group_id]
         else:

@@ -1,8 +1,9 @@
 """Writes and reads the encrypted objects of groups. `records` has the invariants."""
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 from cachetools import TTLCache
 
@@ -47,8 +48,7 @@ class GroupStore:
         """Store the record and the key of a group, which waits `lifetime_seconds` for a use."""
         await self._require_market_key()
         key, wrapped_key = self.storage_key.create_group_key(id_prefix)
-        now = self.store.read_time()
-        group = Group(key.group_id, owner_id, now + lifetime_seconds, created_at=now)
+        group = Group(key.group_id, owner_id, self.store.read_time() + lifetime_seconds)
         await self.store.write_documents(group.build_puts())
         await self.objects.put_object(*wrapped_key)
         self._keys[key.group_id] = key
@@ -82,19 +82,31 @@ class GroupStore:
         return await asyncio.to_thread(key.decrypt_object, name, content, secret)
 
     async def write_pieces(
-        self, key: GroupKey, label: str, content: bytes | memoryview
-    ) -> list[str]:
-        """Store `content` of any size as objects of `PIECE_BYTES`, and return their names."""
+        self, key: GroupKey, label: str, byte_count: int, read_range: Callable[[int, int], bytes]
+    ) -> dict[str, int]:
+        """Store content of any size as objects of `PIECE_BYTES`, and return their sizes by name.
 
-        async def write_piece(offset: int) -> str:
-            piece, index = memoryview(content)[offset : offset + PIECE_BYTES], offset // PIECE_BYTES
-            return await self.write_object(key, f"{label}-{index}", lambda: piece)
+        `read_range` takes a length and an offset, like `os.pread`.
+        """
 
-        offsets, names = range(0, max(len(content), 1), PIECE_BYTES), list[str]()
+        async def write_piece(offset: int) -> tuple[str, int]:
+            length = min(PIECE_BYTES, byte_count - offset)
+            read_piece = partial(read_range, length, offset)
+            return await self.write_object(
+                key, f"{label}-{offset // PIECE_BYTES}", read_piece
+            ), length
+
+        offsets, byte_counts = range(0, max(byte_count, 1), PIECE_BYTES), dict[str, int]()
         for start in range(0, len(offsets), CONCURRENT_TRANSFER_COUNT):
             batch = offsets[start : start + CONCURRENT_TRANSFER_COUNT]
-            names += await asyncio.gather(*map(write_piece, batch))
-        return names
+            byte_counts.update(await asyncio.gather(*map(write_piece, batch)))
+        return byte_counts
+
+    async def write_content(self, key: GroupKey, label: str, content: bytes) -> dict[str, int]:
+        """Call `write_pieces` for `content`."""
+        return await self.write_pieces(
+            key, label, len(content), lambda length, offset: content[offset : offset + length]
+        )
 
     async def read_pieces(self, names: Sequence[str], sink: Callable[[bytes], object]) -> None:
         """Pass the plaintext of each of `names` to `sink`, in order and in another thread."""
@@ -105,7 +117,7 @@ class GroupStore:
                 await asyncio.to_thread(sink, piece)
 
     async def read_content(self, names: Sequence[str]) -> bytes:
-        """Return the content that `write_pieces` stored as `names`."""
+        """Return the content that `write_content` stored as `names`."""
         pieces: list[bytes] = []
         await self.read_pieces(names, pieces.append)
         return b"".join(pieces)
@@ -117,14 +129,14 @@ class GroupStore:
         groups = (document.decode(Group) for document in documents.values())
         return {group.group_id: group for group in groups if not group.is_dead}
 
-    async def publish_objects(self, group_id: str, names: Sequence[str], byte_count: int) -> None:
+    async def publish_objects(self, group_id: str, byte_counts: Mapping[str, int]) -> None:
         """Add durable objects to their record and to `find_objects`, or raise `not_found`."""
-        labels = set(map(parse_label, names))
+        labels = set(map(parse_label, byte_counts))
         puts = [Put(LABEL_PREFIX + label, group_id.encode()) for label in labels]
         while True:
             update = GroupUpdate(self.store)
             await update.read_documents(group_ids=[group_id])
-            update.add_objects(group_id, names, byte_count)
+            update.add_objects(group_id, byte_counts)
             if await update.commit_changes(puts):
                 return
 

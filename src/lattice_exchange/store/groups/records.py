@@ -5,7 +5,8 @@ Invariants:
     2. The record is stored before the group's key or any object, so it covers all of them.
     3. Each change of a record is conditional on its revision. `DEAD` is final.
     4. The key and each of `object_names` are durable before a record lists or needs them.
-    5. Only a dead record authorizes a deletion. A group without a record is reported and kept.
+    5. Only a dead record authorizes a deletion. A group whose record a restore has lost gets a
+       new one, and expires like an upload.
 
 A group may have objects that its record does not list: those of failed attempts, and caches. They
 are neither repaired nor archived, and are deleted with the group.
@@ -67,7 +68,6 @@ class Group(msgspec.Struct, frozen=True):
     references: Mapping[str, float | None] = {}
     erase_at: float | None = None
     is_erased: bool = False
-    created_at: float = 0.0
     format_version: int = 1
 
     @property

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.groups.group_store import withdraw_objects
+from lattice_exchange.store.groups.group_store import FINGERPRINT_KEY, withdraw_objects
 from lattice_exchange.store.groups.records import (
     KEY_PREFIX,
     OBJECT_PREFIX,
@@ -17,6 +17,8 @@ from lattice_exchange.store.groups.records import (
 
 # A range of IDs with more records than this is divided, which bounds the memory.
 MAX_RANGE_RECORD_COUNT = 512
+# A restore to an earlier time leaves groups without records. They expire, and can be deleted.
+UNKNOWN_GROUP_SECONDS = 30 * 86_400.0
 _ID_DIGITS = "0123456789abcdef"
 
 
@@ -26,7 +28,7 @@ class GroupRepairReport:
 
     Attributes:
         lost_ids: Groups that are alive, but whose key or one of whose objects has no copy.
-        unknown_ids: Groups that have objects and no record. They are never deleted.
+        unknown_ids: Groups that had objects and no record.
         is_complete: Whether every disk was examined, and every missing copy was written.
     """
 
@@ -49,6 +51,13 @@ async def repair_groups(store: Store, objects: ObjectStore) -> GroupRepairReport
         else:
             groups = [document.decode(Group) for document in documents]
             await _repair_range(store, objects, id_prefix, groups, report)
+    # A store that has never had a group may be awaiting its restore.
+    if report.unknown_ids and await store.get_document(FINGERPRINT_KEY) is not None:
+        for group_id in report.unknown_ids:
+            group = Group(group_id, "", store.read_time() + UNKNOWN_GROUP_SECONDS)
+            await store.write_documents(
+                group.build_puts(), expected_revisions={build_record_key(group_id): None}
+            )
     return report
 
 

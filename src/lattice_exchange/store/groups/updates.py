@@ -40,13 +40,16 @@ class GroupUpdate:
         """Return whether the group exists and can get references."""
         return group_id in self.groups and not self.groups[group_id].is_dead
 
-    def add_objects(self, group_id: str, names: Sequence[str], byte_count: int) -> None:
-        """List durable objects that the record lacks, or raise `not_found`."""
+    def add_objects(self, group_id: str, byte_counts: Mapping[str, int]) -> None:
+        """List durable objects, given with their counted sizes by name, or raise `not_found`."""
         group = self._require_group(group_id)
-        if not set(names).issubset(group.object_names):  # A repeated write changes nothing.
-            object_names = tuple(dict.fromkeys((*group.object_names, *names)))
-            byte_count += group.byte_count
-            self.groups[group_id] = replace(group, object_names=object_names, byte_count=byte_count)
+        listed_names = set(group.object_names)  # A repeated write changes nothing.
+        names = [name for name in byte_counts if name not in listed_names]
+        self.groups[group_id] = replace(
+            group,
+            object_names=(*group.object_names, *names),
+            byte_count=group.byte_count + sum(byte_counts[name] for name in names),
+        )
 
     def set_reference(self, group_id: str, key: str, purge_at: float | None) -> None:
         """Keep the group as long as the document at `key`, or raise `not_found`."""
@@ -59,6 +62,10 @@ class GroupUpdate:
         if (group := self.groups.get(group_id)) is not None and key in group.references:
             references = {x: purge_at for x, purge_at in group.references.items() if x != key}
             self.groups[group_id] = group.replace_references(references, self._store.read_time())
+
+    def read_time(self) -> float:
+        """Return the store's time."""
+        return self._store.read_time()
 
     def list_ended_groups(self) -> list[Group]:
         """Return the groups that this update makes dead."""

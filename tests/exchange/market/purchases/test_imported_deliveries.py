@@ -256,8 +256,7 @@ async def test_lost_rows_of_an_imported_payment_cause_no_refund(
     payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
     await confirm_payment(market, payment)
     await market.crash_node(0)
-    for path in market.directory.glob("store.db*"):
-        path.unlink()
+    market.destroy_store()
     (config_file,) = (market.directory / "node-0").glob("*.toml")
     restore = await invoke_command("restore", market.directory / "backup", "--config", config_file)
 

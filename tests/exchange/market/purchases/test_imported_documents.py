@@ -47,8 +47,7 @@ build_errors = test_delivery.build_errors
 async def restore_and_restart(market):
     """Replace the store by the backup and the node's copies, and return the restarted node."""
     await market.crash_node(0)
-    for path in market.directory.glob("store.db*"):
-        path.unlink()
+    market.destroy_store()
     (config_file,) = (market.directory / "node-0").glob("*.toml")
     restore = await invoke_command("restore", market.directory / "backup", "--config", config_file)
     assert restore.exit_code == 0, restore.output

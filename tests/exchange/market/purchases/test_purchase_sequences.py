@@ -192,8 +192,7 @@ class PurchaseSequence:
         market = self.market
         await market.close()
         market.nodes.clear()
-        for path in market.directory.glob("store.db*"):
-            path.unlink()
+        market.destroy_store()
         await self.run_ledger_command("restore", market.directory / "backup")
         await market.start_node()
         market.buyer = ScriptedBuyer(market, monkeypatch)
