@@ -93,6 +93,28 @@ def test_low_store_space_fires_an_alert_until_it_is_enlarged(tmp_path):
     check_rules(tmp_path, input_series=[series], alert_rule_test=checks)
 
 
+@pytest.mark.parametrize(
+    ("name", "metric", "bad_value", "good_value"),
+    [
+        ("LatticeObjectSpaceLow", "object_spare_bytes", MAX_HEADROOM_BYTES + 2**29, 2**34),
+        ("LatticeObjectsLost", "lost_groups", 1, 0),
+        ("LatticeObjectServerDegraded", "object_server_damaged_objects", 1, 0),
+    ],
+)
+def test_object_alert_follows_its_gauge(tmp_path, name, metric, bad_value, good_value):
+    series = {
+        "series": f'lattice_{metric}{{job="lattice"}}',
+        "values": f"{good_value}x9 {bad_value}x9 {good_value}x9",
+    }
+    expression = f'count(ALERTS{{alertname="{name}", alertstate="firing"}}) or vector(0)'
+    checks = [
+        {"expr": expression, "eval_time": time, "exp_samples": [{"labels": "{}", "value": count}]}
+        for time, count in [("9m", 0), ("19m", 1), ("25m", 0)]
+    ]
+
+    check_rules(tmp_path, input_series=[series], promql_expr_test=checks)
+
+
 JOB_ALERTS = [
     ("LatticeReplicaDown", "store_unavailable_replicas{", 1, 0),
     ("LatticeStoreSpaceLow", "store_spare_bytes{", 0, 2**34),

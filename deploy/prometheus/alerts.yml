@@ -33,6 +33,33 @@ groups:
         annotations:
           summary: "A replica of the store {{ $labels.store }} is unavailable."
 
+      - alert: LatticeObjectServerDegraded
+        expr: |
+          max by (job, address) (lattice_object_server_is_ready) == 0
+          or max by (job, address) (lattice_object_server_damaged_objects) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The object server {{ $labels.address }} is unreachable, behind or damaged."
+
+      - alert: LatticeObjectSpaceLow
+        # Below 4 GiB, the buyers that have uploaded the most are refused.
+        expr: min by (job) (lattice_object_spare_bytes) < 5 * 2^30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The object store has {{ $value | humanize1024 }}B left for uploads."
+
+      - alert: LatticeObjectsLost
+        expr: max by (job) (lattice_lost_groups) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} groups lack an object."
+
       - alert: LatticeStoreSpaceLow
         # Below 4 GiB, the buyers that have uploaded the most are refused.
         expr: |

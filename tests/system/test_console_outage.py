@@ -39,7 +39,13 @@ def test_only_the_configured_operator_key_sees_the_replicas_without_a_majority(c
     page.get_by_role("heading", name="Store replicas").wait_for()
     api_keys = [reader_key, cluster.state.buyer_api_keys["b0000"]]
     sessions = [open_http_session(cluster, api_key) for api_key in api_keys]
-    assert "lattice_workers" in send_request("/metrics", reader_key).text
+    metrics = send_request("/metrics", reader_key).text
+    assert "lattice_workers" in metrics
+    assert "lattice_lost_groups 0.0" in metrics
+    wait_until(
+        lambda: "lattice_object_spare_bytes " in send_request("/metrics", reader_key).text,
+        "the series that LatticeObjectSpaceLow reads is exported",
+    )
     wait_until(
         lambda: (
             'lattice_store_spare_bytes{store="main"}' in send_request("/metrics", reader_key).text

@@ -29,6 +29,8 @@ PENDING_VALUATION_COUNT = 8
 # These depend on this machine's disk or speed, so `tests/test_deploy_files.py` gives them series.
 SERIES_ALERTS = {
     "LatticeDeliveryLate",
+    "LatticeObjectSpaceLow",
+    "LatticeObjectsLost",
     "LatticePilotsStuck",
     "LatticeQuotesSlow",
     "LatticeRequestsFailing",
@@ -172,7 +174,7 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         cluster.kill_process(primary_id)
         cluster.kill_process("exchange-0")
         deposit_funds()
-        wait_for_alerts("LatticeReplicaDown", "LatticeNodeDown")
+        wait_for_alerts("LatticeReplicaDown", "LatticeObjectServerDegraded", "LatticeNodeDown")
         deposit_funds()
         cluster.kill_process(second_id)
         wait_for_alerts("LatticeMajorityMissing", "LatticeCertificateExpiring")

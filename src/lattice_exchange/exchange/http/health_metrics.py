@@ -8,6 +8,10 @@ from prometheus_client import CollectorRegistry, Gauge
 
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.http.object_metrics import (
+    add_object_gauges,
+    add_object_server_gauges,
+)
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE
@@ -24,6 +28,8 @@ async def collect_health_metrics(services: ApiServices) -> CollectorRegistry:
     workers = Gauge("lattice_workers", "Worker processes of this node.", registry=registry)
     workers.set(services.workers.worker_count)
     await asyncio.gather(
+        add_object_gauges(registry, services.objects, services.group_upkeep.lost_count),
+        add_object_server_gauges(registry, services.config.store),
         _add_store_gauges(registry, services.store),
         _add_space_gauge(registry, services.store),
         _add_market_gauges(registry, services),

@@ -31,10 +31,12 @@ from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.exchange.signing.node_signer import NodeSigner
+from lattice_exchange.exchange.tasks.group_upkeep import GroupUpkeep
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.traces.recorder import TraceRecorder
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.store.base import MarketClock, Store
 
 
@@ -65,6 +67,8 @@ class ApiServices:
     schemas: SchemaRegistry
     market_caches: MarketCaches
     tasks: TaskService
+    objects: ObjectStore
+    group_upkeep: GroupUpkeep
     nodes: NodeRegistry
     selector: SellerSelector
     quotes: QuoteStore

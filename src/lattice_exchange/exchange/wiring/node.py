@@ -44,6 +44,8 @@ class ExchangeNode(SettlementServices):
             schemas=self.schemas,
             market_caches=self.market_caches,
             tasks=self.tasks,
+            objects=self.groups.objects,
+            group_upkeep=self.group_upkeep,
             nodes=self.nodes,
             selector=self.selector,
             quotes=self.quotes,
