@@ -16,9 +16,11 @@ from lattice_exchange.recovery.archive.snapshot import read_snapshot
 from lattice_exchange.recovery.ledger_verification import verify_saved_store, verify_store
 from lattice_exchange.recovery.restore import restore_store
 from lattice_exchange.recovery.stored_references import ReferenceChecker
+from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.replication.installation import install_package
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.waiting import wait_until
 
 SEAWEEDFS_VERSION = "4.18"
 BUCKET_NAME = "lattice"
@@ -53,6 +55,25 @@ async def write_backup(store, location):
 
 async def restore_backup(store, location):
     return await restore_store(store, open_backup(location))
+
+
+def pause_archivers(cluster):
+    """Send SIGSTOP to the archiver of each running node, and return those processes."""
+    nodes = list(filter(processes.is_running, cluster.state.list_processes("exchange")))
+    wait_until(lambda: len(processes.list_archivers(nodes)) == len(nodes), "the archivers run")
+    for archiver_process in (archivers := processes.list_archivers(nodes)):
+        archiver_process.suspend()
+    return archivers
+
+
+@contextmanager
+def stall_archive(cluster):
+    archivers = pause_archivers(cluster)
+    try:
+        yield
+    finally:
+        for archiver_process in archivers:
+            archiver_process.resume()
 
 
 async def describe_broken_references(store):

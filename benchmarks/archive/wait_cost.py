@@ -1,4 +1,4 @@
-"""Settlement latency and throughput with and without waiting for the archive, in alternation."""
+"""Settlement latency and throughput with and without an archive, in alternation."""
 
 import argparse
 import json
@@ -15,12 +15,12 @@ from testing.archives import BUCKET_NAME, run_s3_server
 from testing.clusters import create_test_cluster
 
 
-def restart_nodes(cluster: LocalCluster, wait_seconds: float) -> None:
+def restart_nodes(cluster: LocalCluster, archive: str) -> None:
     for node in cluster.state.list_processes("exchange"):
         cluster.stop_process(node.id)
         config_file = Path(node.config_file)
         settings = msgspec.toml.decode(config_file.read_bytes())
-        settings["archive_wait_seconds"] = wait_seconds
+        settings["archive"] = archive
         config_file.write_bytes(msgspec.toml.encode(settings))
     cluster.start()
 
@@ -41,14 +41,15 @@ def main() -> None:
                 directory, seller_count=8, replica_count=3, exchange_settings=settings
             )
         )
+        location = settings.get("archive", str(cluster.state_directory / "archive"))
         for seed in range(options.repeats):
-            for wait_seconds in (0.0, 5.0):
-                restart_nodes(cluster, wait_seconds)
+            for archive in ("", location):
+                restart_nodes(cluster, archive)
                 with ExitStack() as clients:
                     load = PaymentLoad(cluster, clients, seed)
                     for client_count in options.client_counts:
                         figures = load.measure_payments(client_count)
-                        print(json.dumps({"wait_seconds": wait_seconds} | figures), flush=True)
+                        print(json.dumps({"has_archive": bool(archive)} | figures), flush=True)
 
 
 if __name__ == "__main__":

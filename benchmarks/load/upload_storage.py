@@ -18,13 +18,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import psutil
 
 from benchmarks.load.resources import measure_host
 from lattice_exchange.client.chunk_upload import upload_chunks
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import UPLOAD_CHUNK_BYTES
 from lattice_exchange.simulation.cluster import LocalCluster
+from lattice_exchange.simulation.cluster.processes import list_archivers
 from testing.clusters import create_test_cluster
 
 BUYER_COUNT = 4
@@ -69,9 +69,9 @@ def measure_disk_bytes(directory: Path) -> int:
 
 
 def measure_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
-    archiver_times = psutil.Process(cluster.state.archivers[0].pid).cpu_times()
+    archiver_times = [sum(x.cpu_times()[:2]) for x in list_archivers(cluster.state.processes)]
     usage = measure_host(cluster.state, cluster.state_directory)
-    return {**usage.cpu_seconds, "archiver": sum(archiver_times[:2])}
+    return {**usage.cpu_seconds, "archiver": sum(archiver_times)}
 
 
 def summarize_durations(durations: list[float]) -> list[float]:

@@ -18,7 +18,6 @@ from lattice_exchange.client import verify_receipt
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.simulation.cluster import LocalCluster, processes, readiness
-from lattice_exchange.simulation.cluster.configuration import add_process
 from lattice_exchange.simulation.cluster.state import ProcessRole, read_state
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from testing.clusters import admit_new_buyer, create_buyer_task, get_balances
@@ -92,12 +91,10 @@ def upgrade_cluster(cluster: LocalCluster, release_python: Path, backup: Path) -
         cluster.stop_process(replica.id)
         cluster.start_process(replica.id)
         asyncio.run(readiness.wait_for_replicas(replicas))
-    initialize_nodes(cluster, archive := cluster.state_directory / "archive")
+    initialize_nodes(cluster, cluster.state_directory / "archive")
     run_command(sys.executable, "exchange", "compile")
+    processes.stop_processes(cluster.state.archivers)
     restart_role(cluster, "exchange")
-    if not cluster.state.archivers:
-        add_process(cluster.state, "archiver", "archiver-0", config_file, archive)
-    restart_role(cluster, "archiver")
     restart_role(cluster, "seller")
     readiness.wait_for_nodes(cluster.state)
 

@@ -3,13 +3,16 @@
 import asyncio
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from lattice_exchange.exchange.market_keys import MarketKeys
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies, read_receipt_copies
 from lattice_exchange.exchange.signing.key_files import REPLACED_KEYS_NAME, KeyFiles
 from lattice_exchange.exchange.signing.ring_store import RingStore
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
+from lattice_exchange.migrations.node_copies.receipt_copies import (
+    read_receipt_copies,
+)
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.key_ring import AcceptedDocuments, KeyRevocation, KeyRing
 from lattice_exchange.protocol.signatures import hash_payload
@@ -32,17 +35,18 @@ def sign_receipt(signer, payment_id):
 @pytest.mark.parametrize("deleted_pattern", [REPLACED_KEYS_NAME, "key-ring-*.json"])
 def test_node_reads_its_receipt_copies_after_two_root_replacements(tmp_path, deleted_pattern):
     keys, files = provision_key(tmp_path)
-    copies = ReceiptCopies(str(tmp_path), DocumentVerifier.read_files(files))
     foreign_signer = provision_key(tmp_path / "other")[1].load_signer()
     for payment_id, signer in [("own", files.load_signer()), ("foreign", foreign_signer)]:
-        asyncio.run(copies.save_receipt(payment_id, sign_receipt(signer, payment_id), 0.0))
+        (tmp_path / f"{payment_id}.json").write_bytes(
+            msgspec.json.encode(sign_receipt(signer, payment_id))
+        )
     for _ in range(2):
         keys.replace_root_key()
         keys, files = provision_key(tmp_path)
     for path in (tmp_path / "node").glob(deleted_pattern):
         path.unlink()
 
-    receipts, paths = read_receipt_copies(copies.directory, DocumentVerifier.read_files(files))
+    receipts, paths = read_receipt_copies(tmp_path, DocumentVerifier.read_files(files))
 
     assert [receipt.payment_id for receipt in receipts] == ["own"]
     assert [path.stem for path in paths] == ["foreign"]

@@ -33,7 +33,6 @@ from lattice_exchange.protocol.gateway.seller_messages import Checkpoint, Heartb
 from lattice_exchange.protocol.gateway.training_messages import MixtureAnswer
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.protocol.text.explanations import describe_no_sale
-from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.segment_files import SegmentFiles
@@ -125,10 +124,10 @@ def test_backup_verifies_and_holds_the_same_records(paths, expectations):
     assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
     stored, _ = read_sqlite_store(paths, is_migrated=False)
     stored_values = {key: document.value for key, document in stored.items()}
-    if RECOVERY_ID_KEY in stored_values:
+    if "archiver/recovery-id" in stored_values:
         # From release 0.5.0, the restore that wrote this store adds its ID and the loaded state's.
         (state_key,) = [key for key in stored_values if key.startswith("archive/state-")]
-        del stored_values[RECOVERY_ID_KEY], stored_values[state_key]
+        del stored_values["archiver/recovery-id"], stored_values[state_key]
         stored_values.pop("archiver/recent-recovery", None)
     assert saved_values == stored_values
 

@@ -167,7 +167,7 @@ def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
 def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
     """Save the replicas' content in each of its three forms, and return the journal's hash."""
     node = cluster.state.list_processes("exchange")[0]
-    for process_id in (SELLER_ID, CHANGED_SELLER_ID, node.id, cluster.state.archivers[0].id):
+    for process_id in (SELLER_ID, CHANGED_SELLER_ID, node.id):
         cluster.stop_process(process_id)
     with paths.connect_to_replicas() as client:
         # Only the same code reads a prepared task, so it is no stored format.
@@ -183,7 +183,7 @@ def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
 
 
 def remove_transient_files(cluster: LocalCluster, paths: FixturePaths) -> None:
-    for process in cluster.state.processes + cluster.state.archivers:
+    for process in cluster.state.processes:
         process.pid = None
         if process.role in ("exchange", "replica"):
             shutil.rmtree(process.data_directory)

@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 
 from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.recovery import daemon
+from lattice_exchange.recovery import daemon, market_restore
 from lattice_exchange.recovery.archive.commits import build_commit_name
 from lattice_exchange.recovery.archive.writer import ArchiveWriter
 from lattice_exchange.recovery.history import compare_with_archive, find_archive_progress
@@ -74,7 +74,7 @@ async def test_backup_is_not_restored_while_the_archive_is_unmounted(store, tmp_
     assert (await invoke_command(*arguments, "--ignore-archive")).exit_code == 0
 
 
-@pytest.mark.parametrize("step", ["migrate_store", "import_writes", "verify_saved_market"])
+@pytest.mark.parametrize("step", ["restore_revocations", "postpone_purges", "verify_saved_market"])
 async def test_restore_resumes_after_its_load(store, tmp_path, monkeypatch, step):
     await write_backup(store, path := tmp_path / "archive")
     until = datetime.fromtimestamp(open_backup(path).archived_at + 1e-5, UTC).isoformat()
@@ -82,7 +82,7 @@ async def test_restore_resumes_after_its_load(store, tmp_path, monkeypatch, step
     await write_backup(store, path)
     arguments = ("restore", *write_config(tmp_path, "new", archive="archive"))
     with monkeypatch.context() as patch:
-        patch.setattr(ledger_cli, step, Mock(side_effect=OSError("disk full")))
+        patch.setattr(market_restore, step, Mock(side_effect=OSError("disk full")))
         assert "disk full" in str((await invoke_command(*arguments)).exception)
 
     assert "is not empty" in str((await invoke_command(*arguments, "--until", until)).exception)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import threading
 from contextlib import asynccontextmanager, suppress
 from unittest.mock import AsyncMock, Mock
 
@@ -10,8 +11,8 @@ import pytest
 from prometheus_client import CollectorRegistry
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
+from lattice_exchange.exchange.background import start_subtask
 from lattice_exchange.exchange.settlement.confirmations import Confirmations
-from lattice_exchange.exchange.signing.derivation import DerivationSecret
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.recovery import archiver, daemon
 from lattice_exchange.recovery.archive.commits import CommitConflictError
@@ -80,6 +81,38 @@ async def test_archiver_follows_its_configuration_to_a_new_store(store, spare_st
     assert archiver.read_saved_head(open_backup(path)).journal_sequence == 2
 
 
+async def test_candidate_whose_archive_hangs_leaves_the_lease_to_another(
+    store, store_config, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(daemon, "_RESPONSE_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(daemon, "_BACKOFF_SECONDS", 3600.0)
+    location, is_blocked, is_ended = str(tmp_path / "a"), threading.Event(), threading.Event()
+    hanging, healthy = open_archive(location), open_archive(location)
+
+    def block_request(*_):
+        is_blocked.set()
+        is_ended.wait()
+        raise OSError("injected")
+
+    hanging.has_object = hanging.create_object = block_request
+    monkeypatch.setattr(daemon, "open_archive", Mock(side_effect=[hanging, *[healthy] * 100]))
+    await record_deposits(store, "first")
+
+    def start_candidate(name):
+        candidate = daemon.ArchiveCandidate(name, location, location)
+        return start_subtask(candidate.compete_for_archive(store_config))
+
+    try:
+        async with start_candidate("hanging"):
+            await asyncio.to_thread(is_blocked.wait)
+            async with start_candidate("healthy"):
+                await wait_for_entry(store, 1)
+    finally:
+        is_ended.set()
+
+    assert archiver.read_saved_head(open_backup(location)).journal_sequence == 1
+
+
 async def test_backup_succeeds_if_a_running_archiver_wins_every_commit(
     store, tmp_path, monkeypatch
 ):
@@ -109,15 +142,9 @@ async def test_full_disk_is_reported_with_its_path(store, tmp_path, monkeypatch)
         await write_backup(store, tmp_path / "archive")
 
 
-async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger, store, tmp_path):
+async def test_receipt_waits_for_the_release_and_not_for_later_entries(ledger, store):
     monitor = ArchiveMonitor(store, 0.01, CollectorRegistry())
-    confirmations = Confirmations(
-        store=store,
-        archive=monitor,
-        receipt_copies=Mock(directory=tmp_path),
-        derivation_secret=DerivationSecret(b"secret"),
-        root_public_key=bytes(32),
-    )
+    confirmations = Confirmations(store, monitor)
 
     async def publish_progress():
         sequence = (await ledger.get_head()).journal_sequence
@@ -131,10 +158,10 @@ async def test_provenance_waits_for_the_release_and_not_for_later_entries(ledger
     payment = await ledger.release_credits(payment_id, {"x": 30})
 
     with pytest.raises(LatticeError, match="needs the archive"):
-        await confirmations.confirm_provenance(payment)
+        await confirmations.confirm_payment(payment)
     await publish_progress()
     await record_deposits(store, "later")
-    await confirmations.confirm_provenance(payment)
+    await confirmations.confirm_payment(payment)
     await monitor.close()
 
 

@@ -69,7 +69,7 @@ class ModelledNodeMarket(ModelledMarket):
         await directory.admit_party(AdmissionRequest(buyer_id, "buyer"))
 
     async def write_payment(self):
-        """Leave what a node with a stalled archiver leaves: a payment, and its receipt's copy."""
+        """Leave a payment, and the copy of its receipt that a node of 0.5.0 kept."""
         payment_id = derive_payment_id(quote_id := f"quote-{len(self.all_writes)}")
         receipt = Receipt(
             payment_id=payment_id,
@@ -96,11 +96,8 @@ class ModelledNodeMarket(ModelledMarket):
         self.write_config()
 
     async def restore_latest(self):
-        """On another machine than the node's, the restore is followed by an import."""
+        """The restore is followed by an import of the receipts."""
         locations = self.generator.choice([[], [self.directory / "nightly"]])
-        is_other_machine = self.generator.random() < 0.3 and self.receipt_directory.exists()
-        if is_other_machine:
-            self.receipt_directory.rename(self.directory / "other-machine")
         await self.replace_store()
         if self.generator.random() < 0.2:
             await self.interrupt_restore(locations)
@@ -110,8 +107,7 @@ class ModelledNodeMarket(ModelledMarket):
             assert self.has_lost_writes
             locations, result = [], await invoke_command("restore", *self.config)
         assert result.exit_code == 0
-        if is_other_machine:
-            (self.directory / "other-machine").rename(self.receipt_directory)
+        if self.receipt_directory.exists():
             result = await invoke_command("import-receipts", self.receipt_directory, *self.config)
             assert result.exit_code == 0
         copied_writes = self.copies["archive"] | (self.copies["nightly"] if locations else set())

@@ -5,11 +5,11 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger import keys
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.protocol.api_operator import AdmissionRequest
+from lattice_exchange.recovery import market_restore
 from tests.ledger import test_restore_completeness
 from tests.ledger.test_archive import record_deposits, write_config
 from tests.ledger.test_archive_losses import invoke_command
@@ -88,7 +88,9 @@ class ModelledMarket:
 
     async def interrupt_restore(self, locations):
         with self.monkeypatch.context() as patch:
-            patch.setattr(ledger_cli, "verify_saved_market", Mock(side_effect=OSError("injected")))
+            patch.setattr(
+                market_restore, "verify_saved_market", Mock(side_effect=OSError("injected"))
+            )
             result = await invoke_command("restore", *locations, *self.config)
             if "injected" in str(result.exception):
                 patch.setattr(runner, "asyncio", Mock(sleep=AsyncMock(side_effect=TimeoutError)))

@@ -9,11 +9,11 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lattice_exchange.cli import ledger as ledger_cli
 from lattice_exchange.cli import replica as replica_cli
 from lattice_exchange.migrations.store import runner
 from lattice_exchange.objects.single import open_location
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.recovery import market_restore
 from lattice_exchange.recovery.archive import writer
 from lattice_exchange.recovery.archive.commits import build_commit_name
 from lattice_exchange.recovery.archive.locations import open_archive
@@ -105,7 +105,7 @@ async def test_node_starts_only_after_the_last_step_of_a_restore(open_store, tmp
     await write_backup(store, tmp_path / "archive")
     config = write_config(tmp_path, "new", archive="archive")
     with monkeypatch.context() as patch:
-        patch.setattr(ledger_cli, "import_writes", Mock(side_effect=OSError("disk full")))
+        patch.setattr(market_restore, "postpone_purges", Mock(side_effect=OSError("disk full")))
         assert "disk full" in str((await invoke_command("restore", *config)).exception)
     restored_store = await open_store("new")
 

@@ -18,6 +18,7 @@ from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.network import certificates
 from lattice_exchange.simulation.tampering import change_committed_record
 from lattice_exchange.store.replication.config import load_replica_config
+from testing.archives import pause_archivers
 from testing.clusters import admit_new_buyer, create_buyer_task, create_test_cluster
 from testing.prometheus import list_alert_names, run_prometheus, write_configuration
 from testing.waiting import wait_until
@@ -160,14 +161,14 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         buyer.submit_payment(held_quote)
         change_committed_record(Path(cluster.state.get_process("s0001").data_directory))
         assert buyer.settle_quote(voided_quote).void_reason == "audit_failed"
-        (archiver,) = cluster.state.archivers
         deposit_funds()
-        cluster.stop_process(archiver.id)
+        archivers = pause_archivers(cluster)
         with overload_node(cluster, operator):
             wait_for_alerts("LatticeWorkersSaturated", "LatticeRequestsRefused")
         wait_for_alerts("LatticePaymentHeld", "LatticeAuditFailed", "LatticeArchiveLagging")
         cluster.signal_process("s0000", signal.SIGCONT)
-        cluster.start_process(archiver.id)
+        for archiver in archivers:
+            archiver.resume()
 
         primary_id, second_id, _ = list_replica_ids(cluster, operator)
         deposit_funds()

@@ -24,7 +24,7 @@ from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import TrainingSession
 from lattice_exchange.store.key_families import KeyFamily, find_key_family
-from testing.archives import open_backup
+from testing.archives import open_backup, pause_archivers
 from testing.cli import run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
 from testing.waiting import wait_until
@@ -180,7 +180,6 @@ def drill(request, tmp_path_factory):
         assert expected_states[ERASING].references != expected_states[ERASING].published.segments
         data_directory = Path(cluster.state.get_process(PROOFLESS).data_directory)
         next(data_directory.rglob("update-1.bin")).unlink()  # As release 0.2.0 did.
-        cluster.kill_process("archiver-0")
         replace_store(cluster)
         for arguments in [
             ("restore", backup_file, "--ignore-archive"),
@@ -329,8 +328,8 @@ def test_archive_has_every_confirmed_write_after_all_disks_are_destroyed_under_l
                 lambda: sum(item.amount_cents > 0 for item in writes.payments) >= 3,
                 "three payments have moved funds",
             )
-            # The stores outlive the archiver, so that they commit writes which it never sees.
-            cluster.kill_process("archiver-0")
+            # The store outlives the archiver, so that it commits writes which it never sees.
+            pause_archivers(cluster)
             time.sleep(1)
             for process in cluster.state.list_processes("replica"):
                 cluster.kill_process(process.id)

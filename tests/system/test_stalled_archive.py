@@ -1,18 +1,16 @@
-"""Without its archiver, a node confirms only what it has copied to its own disk."""
+"""Any node archives, and nothing is confirmed while none does."""
 
-import asyncio
+import json
 import shutil
 from pathlib import Path
 
-import msgspec
 import pytest
 
-from lattice_exchange.exchange.settlement.purchase_copies import import_purchase_copy
-from lattice_exchange.exchange.settlement.purchases import PurchaseStore
-from lattice_exchange.exchange.settlement.transfer_copies import read_transfer_copies
+from lattice_exchange.ledger.types import derive_payment_id
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.sqlite import SqliteStore
-from testing.cli import call_lattice, run_lattice
+from lattice_exchange.simulation.cluster import processes
+from testing.archives import stall_archive
+from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster
 from testing.waiting import wait_until
 
@@ -20,15 +18,10 @@ from testing.waiting import wait_until
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("stalled")
-    settings = {"archive": str(directory / "archive"), "archive_wait_seconds": 0.5}
-    with create_test_cluster(directory, seller_count=2, exchange_settings=settings) as started:
+    settings = {"archive": str(directory / "archive")}
+    options = {"seller_count": 2, "node_count": 2, "exchange_settings": settings}
+    with create_test_cluster(directory, **options) as started:
         yield started
-
-
-@pytest.fixture
-def receipt_directory(cluster):
-    cluster.start()
-    return Path(cluster.state.get_process("exchange-0").data_directory) / "receipts"
 
 
 def find_error_code(call, *arguments, **options):
@@ -39,96 +32,119 @@ def find_error_code(call, *arguments, **options):
     return None
 
 
-def test_withdrawal_waits_for_the_archive_and_a_deposit_is_copied(cluster, receipt_directory):
-    with cluster.create_operator_client(retry_seconds=0.0) as operator:
+def connect_to_first_node(cluster, buyer_id=None):
+    """Return a client that makes one attempt, so that it shows the node's own answer."""
+    options = {"api_urls": cluster.state.api_urls[:1], "retry_seconds": 0.0}
+    if buyer_id is None:
+        return cluster.create_operator_client(**options)
+    return cluster.create_client(buyer_id, **options)
 
-        def withdraw(key):
-            return find_error_code(operator.record_withdrawal, "b0001", 10, idempotency_key=key)
+
+def find_archiving_node(cluster):
+    """Return the node whose archiver has started last."""
+
+    def read_start_time(node):
+        lines = Path(node.log_file).read_text().splitlines()
+        entries = [json.loads(line) for line in lines if '"archiver_started"' in line]
+        return max((entry["timestamp"] for entry in entries), default="")
+
+    return max(cluster.state.list_processes("exchange"), key=read_start_time)
+
+
+@pytest.mark.parametrize("fault", ["killed_node", "paused_archiver", "killed_archiver"])
+def test_another_archiver_takes_over(cluster, fault):
+    cluster.start()
+    node = find_archiving_node(cluster)
+    (archiver,) = processes.list_archivers([node])
+    if fault == "killed_node":
+        cluster.kill_process(node.id)
+    elif fault == "paused_archiver":
+        archiver.suspend()
+    else:
+        archiver.kill()
+
+    with cluster.create_operator_client() as operator:
+        operator.record_deposit("b0001", 1, idempotency_key=fault)
+
+    if fault != "killed_archiver":
+        assert find_archiving_node(cluster) != node
+    if fault == "paused_archiver":
+        archiver.resume()
+    if fault == "killed_archiver":
+        wait_until(lambda: processes.list_archivers([node]), "the node restarts its archiver")
+
+
+def test_archiver_ends_with_its_node(cluster):
+    cluster.start()
+    node = cluster.state.get_process("exchange-1")
+    wait_until(lambda: processes.list_archivers([node]), "the archiver runs")
+    (archiver,) = processes.list_archivers([node])
+
+    archiver.parent().kill()
+
+    wait_until(lambda: not processes.list_archivers([node]), "the archiver exits")
+
+
+@pytest.mark.parametrize(
+    ("method_name", "sign"), [("record_deposit", 1), ("record_withdrawal", -1)]
+)
+def test_transfer_is_refused_only_before_its_commit(cluster, method_name, sign):
+    cluster.start()
+    with connect_to_first_node(cluster) as operator:
+
+        def transfer(key):
+            record_transfer = getattr(operator, method_name)
+            return find_error_code(record_transfer, "b0001", 10, idempotency_key=f"{key}{sign}")
 
         def list_references():
             return [event.reference for event in operator.iterate_events(cursor)]
 
-        wait_until(lambda: withdraw("archived") is None, "a withdrawal is confirmed")
-        initial_cents = operator.get_account("b0001").available_cents
+        wait_until(lambda: transfer("archived") is None, "a transfer is confirmed")
+        expected_cents = operator.get_account("b0001").available_cents + 10 * sign
         cursor = operator.get_latest_event_cursor()
-        cluster.kill_process("archiver-0")
 
-        codes = [withdraw(key) for key in ("first", "second", "first", "archived")]
-        account = operator.record_deposit("b0001", 1, idempotency_key="copied")
+        with stall_archive(cluster):
+            codes = [transfer(key) for key in ("first", "second", "first", "archived")]
+            assert f"first{sign}" not in list_references()
 
+        # The SDK cannot tell a node's refusal from a proxy's, so it calls both unknown.
         assert codes == ["outcome_unknown"] * 3 + [None]
-        assert account.available_cents == initial_cents - 10 + 1
-        assert "copied" in [x.reference for x in read_transfer_copies(receipt_directory)[0]]
-        assert "first" not in list_references()
-        cluster.start_process("archiver-0")
-        wait_until(lambda: withdraw("first") is None, "the withdrawal is confirmed")
-        assert operator.get_account("b0001") == account
-        assert "first" in list_references()
+        wait_until(lambda: transfer("first") is None, "the transfer is confirmed")
+        assert operator.get_account("b0001").available_cents == expected_cents
+        assert f"first{sign}" in list_references()
 
 
-def test_model_is_copied_and_its_provenance_waits(cluster, receipt_directory, tmp_path):
-    async def import_model():
-        store = await SqliteStore.open(tmp_path / "store.sqlite3")
-        try:
-            await import_purchase_copy(store, receipt_directory, payment.payment_id)
-            return await PurchaseStore(store).get_model_file(payment.payment_id)
-        finally:
-            await store.close()
+def test_payment_is_refused_only_before_its_commit(cluster):
+    cluster.start()
+    with cluster.create_client("b0000") as buyer, connect_to_first_node(cluster, "b0000") as direct:
+        task = create_buyer_task(cluster, buyer)
+        quotes = [buyer.request_quote(task, [seller_id]) for seller_id in ("s0000", "s0001")]
+        initial_cents = buyer.get_account().available_cents
 
-    with (
-        cluster.create_client("b0000") as buyer,
-        cluster.create_client("b0000", retry_seconds=0.0) as single_try_buyer,
-    ):
-        quote = buyer.request_quote(create_buyer_task(cluster, buyer), ["s0000"])
-        cluster.kill_process("archiver-0")
-        payment = buyer.settle_quote(quote)
-        assert buyer.wait_for_delivery(payment).status == "delivered"
-        buyer.download_model(payment, model_file := tmp_path / "model.npz")
+        with stall_archive(cluster):
+            codes = [
+                find_error_code(direct.submit_payment, quote, quote.quote_id, wait_seconds=30)
+                for quote in quotes
+            ]
+            payment_id = derive_payment_id(quotes[0].quote_id)
+            codes += [
+                find_error_code(x, payment_id) for x in (direct.get_payment, direct.get_delivery)
+            ]
+            account = buyer.get_account()
 
-        assert asyncio.run(import_model()) == model_file.read_bytes()
-        assert find_error_code(single_try_buyer.get_provenance, payment) == "unavailable"
-
-        shutil.rmtree(receipt_directory)
-        receipt_directory.touch()  # Each copy now fails, as on a full disk.
-        assert find_error_code(single_try_buyer.get_delivery, payment) == "unavailable"
-        receipt_directory.unlink()
-        cluster.start_process("archiver-0")
-        assert buyer.get_provenance(payment).payment_id == payment.payment_id
+        assert codes == ["outcome_unknown"] * 2 + ["unavailable"] * 2
+        payment = buyer.settle_quote(quotes[0], idempotency_key=quotes[0].quote_id)
+        assert [item.payment_id for item in buyer.iterate_payments()] == [payment_id]
+        assert account.available_cents >= initial_cents - payment.amount_cents
+        assert buyer.get_provenance(payment).payment_id == payment_id
 
 
-def test_node_imports_its_copies_after_a_restore_on_another_machine(
-    cluster, receipt_directory, tmp_path
-):
-    node = cluster.state.get_process("exchange-0")
-    settings = msgspec.toml.decode(Path(node.config_file).read_bytes())
-    store_settings = {key: settings[key] for key in ("store", "archive")}
-    (config_file := tmp_path / "store.toml").write_bytes(msgspec.toml.encode(store_settings))
-    with cluster.create_client("b0001") as buyer, cluster.create_operator_client() as operator:
-        quote = buyer.request_quote(create_buyer_task(cluster, buyer, "b0001"), ["s0001"])
-        wait_until(
-            lambda: (
-                not find_error_code(operator.record_withdrawal, "b0001", 1, idempotency_key="a")
-            ),
-            "the archive has the quote",
-        )
-        cluster.kill_process("archiver-0")
-        operator.record_deposit("b0001", 7, idempotency_key="unarchived")
-        delivery = buyer.wait_for_delivery(payment := buyer.settle_quote(quote))
-        expected_account = buyer.get_account()
-        cluster.kill_process(node.id)
-        shutil.rmtree(cluster.state_directory / "store")
-        run_lattice("ledger", "restore", "--config", config_file)
-
-        cluster.start()
-
-        assert buyer.get_account() == expected_account
-        assert buyer.get_delivery(payment).realized_score == delivery.realized_score
-
-
-def test_restore_reports_an_archive_without_its_last_commits(cluster, receipt_directory):
+def test_restore_reports_an_archive_without_its_last_commits(cluster):
     """It is the last test, because it replaces the store."""
-    node, archive = cluster.state.get_process("exchange-0"), cluster.state.archivers[0]
-    end_file, commit_directory = receipt_directory / "archive-end", Path(archive.data_directory)
+    cluster.start()
+    node = cluster.state.get_process("exchange-0")
+    end_file = Path(node.data_directory) / "archive-end"
+    commit_directory = cluster.state_directory.parent / "archive"
     with cluster.create_operator_client() as operator:
         for process in cluster.state.list_processes("seller"):  # They could extend the journal.
             cluster.stop_process(process.id)
@@ -140,7 +156,7 @@ def test_restore_reports_an_archive_without_its_last_commits(cluster, receipt_di
                 lambda end=earlier_end: end_file.exists() and end_file.read_bytes() != end,
                 "the node has recorded the archive's end",
             )
-    for process in (node, archive):
+    for process in cluster.state.list_processes("exchange"):
         cluster.kill_process(process.id)
     for path in set(commit_directory.glob("commits/*/*/*/*")) - earlier_commits:
         path.unlink()

@@ -57,7 +57,7 @@ def provision_market(directory: Path, setup: Setup) -> None:
 
 
 def start_servers(host: Host) -> None:
-    """Start this host's sampler, replicas, nodes and archiver. Create the replica set if new."""
+    """Start this host's sampler, replicas and nodes. Create the replica set if new."""
     layout, is_new = host.setup.layout, not host.own_directory.exists()
     host.own_directory.mkdir(parents=True, exist_ok=True)
     host.results_directory.mkdir(exist_ok=True)
@@ -72,9 +72,6 @@ def start_servers(host: Host) -> None:
         if host.is_named(name):
             config_file = host.directory / f"nodes/node-{index}/config.toml"
             _start_command(host, "exchange", f"node-{index}", "exchange run", config_file)
-    if host.is_named(layout.archiver_host):
-        config_file = host.directory / "nodes/node-0/config.toml"
-        _start_command(host, "archiver", "archiver", "ledger archive", config_file)
 
 
 def start_seller(host: Host, seller_id: str) -> None:
@@ -113,7 +110,7 @@ def restart_process(host: Host, record: Process) -> None:
 
 def stop_host(host: Host) -> None:
     """Stop this host's processes. Nodes release their leases, so the store outlives them."""
-    for roles in (["harness"], ["seller", "exchange"], ["archiver"], ["replica"]):
+    for roles in (["harness"], ["seller", "exchange"], ["replica"]):
         processes.stop_processes(list_processes(host, *roles))
 
 

@@ -36,7 +36,6 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     replica_hosts: list[str]
     node_hosts: list[str]
-    archiver_host: str
     seller_hosts: list[str]
     driver_hosts: list[str]
     worker_count: int
@@ -67,7 +66,6 @@ def create_local_layout() -> Layout:
     return Layout(
         replica_hosts=[f"{subnet}.{1 + index}" for index in range(3)],
         node_hosts=[f"{subnet}.{10 + index}" for index in range(node_count)],
-        archiver_host=ONLY_HOST_NAME,
         seller_hosts=[ONLY_HOST_NAME],
         driver_hosts=[ONLY_HOST_NAME],
         worker_count=math.ceil(get_core_count() / node_count),

@@ -47,10 +47,8 @@ def group_samples(samples: Iterable, attribute_name: str) -> dict[str, list]:
 
 
 def get_server_seconds(increases: Counter[str]) -> np.ndarray:
-    """Return the CPU time of the nodes, and that of the replicas and the archiver."""
-    return np.array(
-        [increases["role.exchange"], increases["role.replica"] + increases["role.archiver"]]
-    )
+    """Return the CPU time of the nodes with their archivers, and that of the replicas."""
+    return np.array([increases["role.exchange"], increases["role.replica"]])
 
 
 def _accumulate(values: Sequence[float]) -> np.ndarray:

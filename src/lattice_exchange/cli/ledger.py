@@ -2,9 +2,10 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -13,20 +14,15 @@ import typer
 from lattice_exchange.cli.file_options import KeyRingOption
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import find_node_config, load_config
-from lattice_exchange.exchange.parties.revocation_copy import restore_revocations
-from lattice_exchange.exchange.settlement.transfer_copies import count_lost_transfers
 from lattice_exchange.exchange.signing.key_files import KeyFiles
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.ledger.journal_replay import MAX_PROBLEM_COUNT, VerificationReport
 from lattice_exchange.migrations.backup_file import BackupFile
 from lattice_exchange.migrations.node_copies.node_import import (
-    ConfirmedWrites,
-    describe_lost_writes,
     import_writes,
     read_given_writes,
-    read_own_writes,
-    select_unarchived_writes,
 )
+from lattice_exchange.migrations.node_copies.transfer_copies import count_lost_transfers
 from lattice_exchange.migrations.saved_buyer_stores import add_buyer_stores, describe_missing_stores
 from lattice_exchange.migrations.store.buyer_stores import require_merged_stores
 from lattice_exchange.migrations.store.runner import migrate_store
@@ -34,9 +30,7 @@ from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.key_ring import read_key_ring
 from lattice_exchange.protocol.text.formatting import format_time
-from lattice_exchange.recovery.archive.groups import ArchivedGroups
 from lattice_exchange.recovery.archive.locations import open_archive
-from lattice_exchange.recovery.archive.scrub import Damage, scrub_snapshot
 from lattice_exchange.recovery.archive.snapshot import (
     SavedStore,
     Snapshot,
@@ -46,10 +40,9 @@ from lattice_exchange.recovery.archive.verification import (
     describe_archive_damage,
     describe_skipped_commit,
 )
-from lattice_exchange.recovery.archive_end import describe_lost_archive_end
+from lattice_exchange.recovery.archive_end import describe_lost_archive_end, is_archive_intact
 from lattice_exchange.recovery.archiver import write_backup
 from lattice_exchange.recovery.daemon import run_archiver
-from lattice_exchange.recovery.group_restore import GroupRestorer
 from lattice_exchange.recovery.group_verification import verify_archived_groups
 from lattice_exchange.recovery.history import (
     compare_with_archive,
@@ -57,26 +50,22 @@ from lattice_exchange.recovery.history import (
 )
 from lattice_exchange.recovery.ledger_verification import (
     add_problems,
-    verify_saved_store,
 )
+from lattice_exchange.recovery.market_restore import MarketRestore
 from lattice_exchange.recovery.market_verification import (
     verify_market,
     verify_saved_market,
 )
 from lattice_exchange.recovery.receipt_import import ImportResult
-from lattice_exchange.recovery.restore import restore_store
 from lattice_exchange.recovery.restore_marker import (
     UNFINISHED_OBJECTS_KEY,
     UNFINISHED_RESTORE_KEY,
-    request_node_imports,
 )
-from lattice_exchange.recovery.retention import postpone_purges
 from lattice_exchange.recovery.sources import select_newest_copy
 from lattice_exchange.store.administration import connect_market
-from lattice_exchange.store.archive_locations import is_same_location, load_archive_location
+from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import load_store_config
-from lattice_exchange.store.retries import retry_store_call
 
 T = TypeVar("T")
 
@@ -114,7 +103,6 @@ def verify_ledger(
             if not ignores_archive:
                 archive_location = location or load_archive_location(config_file)
                 losses += await compare_with_archive(store, archive_location)
-            losses += await describe_lost_writes(store, read_own_writes(config_file))
         return add_problems(await verify_market(store, objects), losses)
 
     _print_report(_run_on_store(config_file, verify_store), as_json)
@@ -133,7 +121,7 @@ def archive_store(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy each change of the store into an archive, until SIGTERM or SIGINT."""
+    """Copy each change of the store into an archive, as the nodes do, until SIGTERM or SIGINT."""
     location = _require_location(location, config_file)
     if is_single_update:
         update = _update_archive(config_file, location, accepts_data_loss, scrubs_archive=False)
@@ -178,48 +166,34 @@ def restore_backup(
     until: UntilOption = None,
     ignores_archive: Annotated[
         bool,
-        typer.Option(
-            "--ignore-archive",
-            help="Add nothing from `archive`, nor from receipts if it is intact.",
-        ),
+        typer.Option("--ignore-archive", help="Add no later records from `archive`."),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup or an archive into an empty store of either engine."""
     saved = _open_saved_store(_require_location(location, config_file), until)
     archive_location = load_archive_location(config_file)
-    restores_latest = until is None and not ignores_archive
-    # Nodes keep copies while the archive fails, so its loss is no choice of an earlier state.
-    imports_copies, unarchived_writes = restores_latest, ConfirmedWrites()
-    if ignores_archive and until is None:
-        if not archive_location:
-            unarchived_writes = read_own_writes(config_file)
-        elif (ignored := _read_intact_archive(config_file, archive_location)) is None:
-            imports_copies = True
-        else:  # The operator abandons what the archive has, but may not know of later writes.
-            unarchived_writes = select_unarchived_writes(ignored, read_own_writes(config_file))
-    other_sources = []
-    if location and archive_location and restores_latest:
+    sources = [saved]
+    if location and archive_location and until is None and not ignores_archive:
         with _suggest_ignoring_archive(saved):
-            archive = read_snapshot(open_archive(archive_location))
-            backup, saved = saved, select_newest_copy(saved, archive)
-            other_sources = [backup if saved is archive else archive]
+            sources.append(archive := read_snapshot(open_archive(archive_location)))
+            saved = select_newest_copy(saved, archive)
+    merged = add_buyer_stores(saved, [source for source in sources if source is not saved])
 
-    async def load_store(store: Store, objects: ObjectStore) -> VerificationReport:
-        writes = read_own_writes(config_file) if imports_copies else None
-        merged = await asyncio.to_thread(add_buyer_stores, saved, other_sources)
-        sources = await _open_group_sources([saved, *other_sources], archive_location)
-        restorer = GroupRestorer(store, objects, sources)
-        report = await _restore_market(config_file, store, restorer, merged, writes)
-        print("the records and the sold objects are restored; the nodes can start", file=sys.stderr)
-        await _restore_unsold_groups(restorer)
-        await retry_store_call(store.delete_document, UNFINISHED_OBJECTS_KEY)
-        losses = await describe_lost_writes(store, unarchived_writes)
-        remedy = "no archive has it, so run import-receipts, or delete receipts/"
-        return add_problems(report, [f"{loss}; {remedy}" for loss in losses])
+    async def load_market(store: Store, objects: ObjectStore) -> VerificationReport:
+        restore = MarketRestore(config_file, store, objects, sources, _print_progress)
+        migrate = partial(migrate_store, store, find_node_config(config_file))
+        return await restore.restore_market(
+            merged, f"{location} {until} {ignores_archive}", migrate
+        )
 
-    report = _run_on_store(config_file, load_store, may_create=True)
-    if archive_location and imports_copies:
+    report = _run_on_store(config_file, load_market, may_create=True)
+    # With an intact archive, an earlier state is the operator's choice.
+    if (
+        archive_location
+        and until is None
+        and not (ignores_archive and is_archive_intact(config_file, archive_location))
+    ):
         report = add_problems(report, describe_lost_archive_end(config_file, saved))
     if until is not None and isinstance(saved, Snapshot):
         report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))
@@ -238,11 +212,8 @@ def restore_objects(
     saved = read_snapshot(open_archive(_require_location(location, config_file)))
 
     async def copy_objects(store: Store, objects: ObjectStore) -> list[str]:
-        sources = await _open_group_sources([saved], load_archive_location(config_file))
-        restorer = GroupRestorer(store, objects, sources, verifies_objects=True)
-        problems = await restorer.restore_sold_groups()
-        await _restore_unsold_groups(restorer)
-        return problems
+        restore = MarketRestore(config_file, store, objects, [saved], _print_progress)
+        return await restore.restore_objects()
 
     problems = _run_on_store(config_file, copy_objects)
     print_result({"problems": problems[:MAX_PROBLEM_COUNT]}, as_json=as_json)
@@ -254,7 +225,7 @@ def restore_objects(
 def import_receipts(
     paths: Annotated[
         list[Path],
-        typer.Argument(exists=True, help="Nodes' receipts/, or JSON files of payments."),
+        typer.Argument(exists=True, help="JSON files of payments, or directories of them."),
     ],
     config_file: Annotated[Path, typer.Option("--config", help="A node's configuration.")],
     key_ring_file: KeyRingOption = None,
@@ -268,9 +239,14 @@ def import_receipts(
         store: Store, _: ObjectStore
     ) -> tuple[list[ImportResult], list[str], int]:
         verifier = await DocumentVerifier.load_keys(store, files, saved_ring)
-        return await _import_and_count_transfers(store, read_given_writes(paths, config, verifier))
+        writes = read_given_writes(paths, config, verifier)
+        lost_count = await count_lost_transfers(store, writes.transfers)
+        results, problems = await import_writes(store, writes)
+        return results, problems, lost_count - await count_lost_transfers(store, writes.transfers)
 
     results, problems, transfer_count = _run_on_store(config_file, import_files)
+    if transfer_count:
+        _print_progress(f"imported {transfer_count} deposits and withdrawals")
     if results or as_json or not transfer_count:
         print_result(results, as_json=as_json)
     for problem in problems:
@@ -293,98 +269,10 @@ async def _update_archive(
         )
 
 
-async def _restore_market(
-    config_file: Path,
-    store: Store,
-    restorer: GroupRestorer,
-    saved: SavedStore,
-    writes: ConfirmedWrites | None,
-) -> VerificationReport:
-    """Without `writes`, the operator has chosen an earlier state, so no node adds to it."""
-
-    async def finish_restore(report: VerificationReport) -> VerificationReport:
-        problems = await restorer.restore_sold_groups()
-        await migrate_store(store, find_node_config(config_file))
-        await restore_revocations(store, config_file)
-        if writes is not None:
-            problems += await _import_lost_writes(store, writes)
-            await request_node_imports(store)
-        await postpone_purges(store)
-        await store.put_document(UNFINISHED_OBJECTS_KEY, b"")
-        report = await asyncio.to_thread(verify_saved_market, saved, ledger_report=report)
-        return add_problems(report, problems)
-
-    markers = await store.get_many([UNFINISHED_RESTORE_KEY, UNFINISHED_OBJECTS_KEY])
-    if markers.keys() == {UNFINISHED_OBJECTS_KEY}:  # Nodes may be serving, so the records stay.
-        report = await asyncio.to_thread(verify_saved_market, saved)
-        return add_problems(report, await restorer.restore_sold_groups())
-    return await restore_store(store, saved, finish_restore)
-
-
-async def _open_group_sources(
-    saved_stores: Sequence[SavedStore], archive_location: str | None
-) -> list[ArchivedGroups]:
-    """Objects have no history, so even an ignored archive adds its copies and its erasures."""
-    sources = [ArchivedGroups(x.backend) for x in saved_stores if isinstance(x, Snapshot)]
-    if archive_location and not any(
-        is_same_location(archive_location, x.location) for x in sources
-    ):
-        try:
-            await (archived := ArchivedGroups(open_archive(archive_location))).list_group_ids()
-            sources.append(archived)
-        except LatticeError as error:
-            print(
-                f"warning: the archive's erasures are not applied: {error.message}", file=sys.stderr
-            )
-    return sources
-
-
-async def _restore_unsold_groups(restorer: GroupRestorer) -> None:
-    if lost_count := await restorer.restore_unsold_groups():
-        message = f"no source has {lost_count} unsold uploads, which their buyers must repeat"
-        print(f"warning: {message}", file=sys.stderr)
-
-
-async def _import_and_count_transfers(
-    store: Store, writes: ConfirmedWrites
-) -> tuple[list[ImportResult], list[str], int]:
-    """Like `import_writes`, but also print and return the number of imported transfers."""
-    lost_count = await count_lost_transfers(store, writes.transfers)
-    results, problems = await import_writes(store, writes)
-    if transfer_count := lost_count - await count_lost_transfers(store, writes.transfers):
-        print(f"imported {transfer_count} deposits and withdrawals", file=sys.stderr)
-    return results, problems, transfer_count
-
-
-async def _import_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str]:
-    """Return a problem for each refusal and each unreadable file."""
-    results, problems, _ = await _import_and_count_transfers(store, writes)
-    if imported_count := sum(result.outcome == "imported" for result in results):
-        print(f"imported {imported_count} later payments from their receipts", file=sys.stderr)
-    for result in results:
-        if result.lost_data:
-            subject = f"the {result.lost_data} of payment {result.payment_id}"
-            print(f"warning: {subject} is lost; tell buyer {result.buyer_id}", file=sys.stderr)
-    template = "payment {} is not imported: {}"
-    return problems + [template.format(x.payment_id, x.message) for x in results if x.message]
-
-
 def _open_saved_store(location: str, until: str | None) -> SavedStore:
     if until is None and Path(location).is_file():
         return BackupFile(Path(location))
     return read_snapshot(open_archive(location), None if until is None else _parse_time(until))
-
-
-def _read_intact_archive(config_file: Path, location: str) -> Snapshot | None:
-    """Return None if the archive is absent, damaged or inconsistent, or lacks its last commits."""
-    try:
-        archive = read_snapshot(open_archive(location))
-        if verify_saved_store(archive).problems:
-            return None
-        is_damaged = any(isinstance(result, Damage) for result in scrub_snapshot(archive))
-        return None if is_damaged or describe_lost_archive_end(config_file, archive) else archive
-    except (LatticeError, OSError):
-        return None
 
 
 @contextmanager
@@ -424,6 +312,10 @@ def _run_on_store(
             return await operation(store, objects)
 
     return asyncio.run(run_operation())
+
+
+def _print_progress(message: str) -> None:
+    print(message, file=sys.stderr)
 
 
 def _print_report(report: VerificationReport, as_json: bool) -> None:

@@ -18,7 +18,6 @@ from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import Snapshot, read_snapshot
 from lattice_exchange.recovery.history import find_archive_progress
 from lattice_exchange.recovery.restore import complete_store
-from lattice_exchange.recovery.restore_marker import request_node_imports
 from lattice_exchange.recovery.retention import postpone_purges
 from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.replication import provisioning
@@ -162,7 +161,6 @@ async def _complete_from_archive(config: ReplicaConfig, snapshot: Snapshot | Non
                     f"the remaining disk was behind, and was completed from {snapshot.location}"
                 )
         await repair_task_history(store)
-        await request_node_imports(store)
         await postpone_purges(store)
         return outcome
 

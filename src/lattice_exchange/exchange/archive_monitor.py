@@ -106,16 +106,21 @@ class ArchiveMonitor:
                 f"but this node's `archive` is {self._location}"
             )
         if lag_seconds is None:
-            return "no archiver has copied the store; run `lattice ledger archive`"
-        return f"the archive is {lag_seconds:.0f} s behind; see the archiver's log"
+            return "no archiver has copied the store; see the nodes' logs"
+        return f"the archive is {lag_seconds:.0f} s behind; see the nodes' logs"
 
     def get_archived_sequence(self) -> int | None:
         """Return the last journal entry of the archive at `location`, if both are known."""
         return self._progress.journal_sequence if self._progress and self._location else None
 
-    def is_stalled(self) -> bool:
-        """Return whether a wait has timed out since the archive's last progress."""
-        return self._is_stalled
+    async def is_current(self) -> bool:
+        """Return whether a write could be confirmed now. It waits only if the archive lags."""
+        if not self.is_required:
+            return True
+        lag_seconds = self.measure_lag()
+        if self._is_stalled or lag_seconds is None or lag_seconds > _MAX_LAG_SECONDS:
+            return await self.wait_for_writes()
+        return True
 
     def has_entry(self, sequence: int) -> bool:
         """Like `wait_for_entry`, but without waiting."""

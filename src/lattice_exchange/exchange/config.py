@@ -18,6 +18,8 @@ PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 
 DEFAULT_CACHE_BYTES = 128 * 2**20
 
+DEFAULT_ARCHIVE_WAIT_SECONDS = 5.0
+
 
 class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One exchange node. All nodes share the store, the derivation key and the operator key.
@@ -36,10 +38,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
         buyer_stores: Obsolete. Only the migration that empties them into `store` reads them.
-        archive: The directory or `s3://BUCKET/PREFIX` that `lattice ledger archive` writes.
-        archive_wait_seconds: With `archive`, how long a receipt or transfer waits until the archive
-            has it. 0 never waits, and `inf` stops payments while no archiver runs
-            (journal/archive.md).
+        archive: `s3://BUCKET/PREFIX` or a directory. One of the nodes that reach it writes it.
+        archive_wait_seconds: With `archive`, how long a receipt or transfer waits for the archive
+            before it gets `outcome_unknown`. 0 means the default.
         worker_count: Valuation processes; each uses at most one core.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up, with a quarter as much for sellers' synthetic tables.
@@ -76,7 +77,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     store: StoreConfig
     buyer_stores: dict[Identifier, StoreConfig] = {}
     archive: str | None = None
-    archive_wait_seconds: Annotated[float, msgspec.Meta(ge=0)] = 5.0
+    archive_wait_seconds: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_ARCHIVE_WAIT_SECONDS
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
@@ -116,7 +117,12 @@ def load_config(config_file: Path) -> ExchangeConfig:
     store = resolve_store_path(config_file, config.store)
     archive = config.archive and resolve_location(config.archive, config_file.parent)
     return msgspec.structs.replace(
-        config, **paths, store=store, buyer_stores=buyer_stores, archive=archive or None
+        config,
+        **paths,
+        store=store,
+        buyer_stores=buyer_stores,
+        archive=archive or None,
+        archive_wait_seconds=config.archive_wait_seconds or DEFAULT_ARCHIVE_WAIT_SECONDS,
     )
 
 

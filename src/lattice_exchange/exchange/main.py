@@ -13,6 +13,7 @@ import uvloop
 from filelock import FileLock, Timeout
 from structlog.typing import EventDict
 
+from lattice_exchange.exchange.archiver_process import supervise_archiver
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.cluster_version import MigrationProgress, require_supported_version
 from lattice_exchange.exchange.config import ExchangeConfig
@@ -84,8 +85,10 @@ async def _serve_node(config: ExchangeConfig) -> None:
         async with run_in_background(
             run_periodically(convert_earlier_records, _UPGRADE_INTERVAL_SECONDS),
             run_periodically(
-                partial(startup_import.import_copies, node.store), _IMPORT_INTERVAL_SECONDS
+                partial(startup_import.finish_import, node.store, node.archive),
+                _IMPORT_INTERVAL_SECONDS,
             ),
+            supervise_archiver(config),
             _stop_server(server, node.signer.is_revoked),
             _stop_server(server, version.is_unsupported),
         ):

@@ -1,22 +1,14 @@
 """Imports signed receipts of payments that the store has lost."""
 
-import asyncio
 import json
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
-from lattice_exchange.exchange.settlement.purchase_copies import (
-    import_purchase_copy,
-    read_final_purchase,
-    read_idempotency_key,
-)
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
-from lattice_exchange.exchange.settlement.receipt_copies import is_receipt_lost
 from lattice_exchange.exchange.settlement.refunds import compute_final_refunds
 from lattice_exchange.exchange.signing.verifier import DocumentVerifier
 from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
@@ -40,7 +32,7 @@ class ImportResult(msgspec.Struct, frozen=True):
     """What became of one receipt.
 
     Attributes:
-        lost_data: What the payment has bought, and neither the store nor a node's copy has.
+        lost_data: What the payment has bought, and the store lacks.
     """
 
     payment_id: str
@@ -50,6 +42,14 @@ class ImportResult(msgspec.Struct, frozen=True):
     outcome: _Outcome
     message: str | None = None
     lost_data: _LostData | None = None
+
+
+class PaymentEvidence(NamedTuple):
+    """What no receipt has. `purchase` is already stored."""
+
+    purchase: Purchase | None = None
+    delivered_at: float | None = None
+    idempotency_key: str | None = None
 
 
 def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Iterator[Receipt]:
@@ -70,7 +70,11 @@ def iterate_receipts(paths: Iterable[Path], verifier: DocumentVerifier) -> Itera
 async def find_lost_receipts(store: Store, receipts: Sequence[Receipt]) -> list[Receipt]:
     """Return those of `receipts` whose final states the ledger in `store` lacks."""
     pairs = _iterate_payments(store, receipts)
-    return [receipt async for receipt, payment in pairs if is_receipt_lost(receipt, payment)]
+    return [receipt async for receipt, payment in pairs if _is_receipt_lost(receipt, payment)]
+
+
+def _is_receipt_lost(receipt: Receipt, payment: Payment | None) -> bool:
+    return payment is None or payment.status not in (receipt.status, "settled")
 
 
 async def _iterate_payments(
@@ -105,12 +109,11 @@ class ReceiptImporter:
     """Writes to `store`.
 
     Attributes:
-        problems: One for each purchase in `node_directories` that could not be imported.
+        problems: One for each piece of further evidence that could not be applied.
     """
 
-    def __init__(self, store: Store, node_directories: Sequence[Path] = ()) -> None:
+    def __init__(self, store: Store) -> None:
         self.problems: list[str] = []
-        self._node_directories = node_directories
         self._store = store
         self._committer = Committer(store, store.read_time)
         self._reader = LedgerReader(store)
@@ -123,7 +126,7 @@ class ReceiptImporter:
         results = []
         async for receipt, payment in _iterate_payments(self._store, ordered):
             if payment is not None and payment.is_released:
-                await self._report_late_delivery(payment)
+                await self.check_released_payment(payment)
             elif payment is None or not payment.status == receipt.status == "voided":
                 results.append(await self._import_receipt(receipt))
                 continue
@@ -135,12 +138,11 @@ class ReceiptImporter:
         payment = await self._reader.get_payment(receipt.payment_id)
         is_settled = payment is not None and payment.status is PaymentStatus.SETTLED
         needs_release = receipt.status == "settled" and not (payment and payment.is_released)
-        copy, delivered_at = await self._import_purchase(receipt) if needs_release else (None, None)
+        copy, delivered_at, key = await self.find_evidence(receipt, needs_purchase=needs_release)
         needs_delivery = needs_release and not is_settled
         task_id = await self._prepare_delivery(receipt, copy) if needs_delivery else None
         refunds = compute_final_refunds(copy) if copy is not None and copy.is_final else None
         command = _build_command(receipt, task_id, await self._get_quoted_credits(receipt), refunds)
-        key = await self._find_idempotency_key(receipt)
         command = msgspec.structs.replace(command, delivered_at=delivered_at, idempotency_key=key)
         try:
             is_new = await self._committer.submit_command(command)
@@ -148,8 +150,8 @@ class ReceiptImporter:
             if error.code is not ErrorCode.INSUFFICIENT_FUNDS:
                 raise
             remedy = (
-                "import every node's receipts/ first; then repeat the lost deposit with its "
-                "original key, or deposit the difference if none was lost"
+                "repeat the lost deposit with its original key, or deposit the difference if none "
+                "was lost"
             )
             return _build_result(receipt, "refused", f"{error.message}; {remedy}")
         if refunds is not None:  # The store may have had the settlement without its release.
@@ -171,48 +173,12 @@ class ReceiptImporter:
             return None
         return "task" if payment.is_released else "model"  # No model is built without its task.
 
-    async def _import_purchase(self, receipt: Receipt) -> tuple[Purchase | None, float | None]:
-        """Return the stored purchase if a node has a copy of it, and the time of its delivery.
+    async def find_evidence(self, receipt: Receipt, *, needs_purchase: bool) -> PaymentEvidence:
+        """Store and return what else is known of a payment. A receipt alone has nothing."""
+        return PaymentEvidence()
 
-        A final purchase is never replaced.
-        """
-        purchase = delivered_at = None
-        for directory in self._node_directories:
-            with self._report_damaged_copy():
-                copy = await import_purchase_copy(self._store, directory, receipt.payment_id)
-                if copy is not None:
-                    purchase, delivered_at = copy.purchase, delivered_at or copy.delivered_at
-        return purchase, delivered_at
-
-    async def _find_idempotency_key(self, receipt: Receipt) -> str | None:
-        for directory in self._node_directories:
-            with self._report_damaged_copy():
-                key = await asyncio.to_thread(read_idempotency_key, directory, receipt.payment_id)
-                if key is not None:
-                    return key
-        return None
-
-    async def _report_late_delivery(self, payment: Payment) -> None:
-        """A payment that was imported without its delivery has been released without it."""
-        for directory in self._node_directories if payment.imported_receipt else ():
-            with self._report_damaged_copy():
-                copy = await asyncio.to_thread(read_final_purchase, directory, payment.payment_id)
-                refund_cents = sum(compute_final_refunds(copy).values()) if copy else 0
-                if copy and (payment.is_purchase_lost or refund_cents > payment.refunded_cents):
-                    self.problems.append(
-                        f"payment {payment.payment_id} was released without its delivery in "
-                        f"{directory}, which has {refund_cents=}; restore again, and import that "
-                        "directory first"
-                    )
-
-    @contextmanager
-    def _report_damaged_copy(self) -> Iterator[None]:
-        try:
-            yield
-        except LatticeError as error:
-            if error.code is not ErrorCode.INVALID_FILE:
-                raise
-            self.problems.append(error.message)
+    async def check_released_payment(self, payment: Payment) -> None:
+        """Add to `problems` if other evidence contradicts a payment that can no longer change."""
 
     async def _get_quoted_credits(self, receipt: Receipt) -> dict[str, int]:
         """A receipt without `credits` adds to the payments of releases before 0.4.0 alone."""
@@ -233,7 +199,7 @@ class ReceiptImporter:
     async def _prepare_delivery(self, receipt: Receipt, copy: Purchase | None) -> str | None:
         """Retain what a delivery needs and return its task ID, or None if some of it is lost.
 
-        With a node's `copy` the task may be lost, because some node may have the model.
+        With a `copy` of the purchase the task may be lost, because the model may survive.
         """
         quote_key = build_quote_key(receipt.buyer_id, receipt.quote_id)
         if (purchase := await self._purchases.find_purchase(receipt.payment_id)) is None:

@@ -1,6 +1,5 @@
 """Keeps nodes and archivers off a store while it is being restored."""
 
-import secrets
 from contextlib import suppress
 
 from lattice_exchange.ledger import keys
@@ -13,13 +12,6 @@ from lattice_exchange.store.base import DamagedStoreError, Store
 UNFINISHED_RESTORE_KEY = "archiver/unfinished-restore"
 # Present from the last step of a restore until it has also copied the unsold groups.
 UNFINISHED_OBJECTS_KEY = "archiver/unfinished-objects"
-# Names the last recovery after which nodes import their own copies. No archive holds it.
-RECOVERY_ID_KEY = "archiver/recovery-id"
-
-
-async def request_node_imports(store: Store) -> None:
-    """Have each node import what it confirmed without the archive, at its next start."""
-    await store.put_document(RECOVERY_ID_KEY, secrets.token_bytes(16))
 
 
 async def is_restoring(store: Store) -> bool:

@@ -12,6 +12,7 @@ def configure_logging() -> None:
     structlog.configure(
         logger_factory=structlog.stdlib.LoggerFactory(),
         processors=[
+            structlog.contextvars.merge_contextvars,
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             structlog.processors.JSONRenderer(),

@@ -15,6 +15,7 @@ from typing import Annotated
 import typer
 
 from lattice_exchange.simulation.cluster import LocalCluster, processes, readiness
+from testing.archives import pause_archivers
 from testing.cli import run_lattice
 from testing.faults.checker import check_history
 from testing.faults.checker.quotes import check_equal_offers
@@ -147,7 +148,7 @@ def restore_archive(cluster: LocalCluster) -> FaultRecord:
     replicas, nodes = map(cluster.state.list_processes, ("replica", "exchange"))
     start = read_clock()
     # The store outlives the archiver, so that it commits writes which the archive never gets.
-    cluster.kill_process("archiver-0")
+    pause_archivers(cluster)
     time.sleep(2.0)
     processes.kill_processes(replicas + nodes)
     for record in replicas + nodes:
@@ -157,7 +158,7 @@ def restore_archive(cluster: LocalCluster) -> FaultRecord:
     run_lattice("replica", "init", *_get_config_option(cluster, "replica-0"))
     run_lattice("ledger", "restore", *_get_config_option(cluster, "exchange-0"))
     end = read_clock()
-    for record in nodes + cluster.state.archivers:
+    for record in nodes:
         cluster.start_process(record.id)
     readiness.wait_for_nodes(cluster.state)
     return FaultRecord(fault_id=RESTORE_KIND, kind=RESTORE_KIND, target="", start=start, end=end)

@@ -51,7 +51,6 @@ def create_cluster(directory: Path, seed: int) -> LocalCluster:
     modules = {f"replica-{index}": "lattice_exchange.store.replication" for index in range(3)}
     modules |= {f"exchange-{index}": f"{__package__}.node" for index in range(NODE_COUNT)}
     modules |= dict.fromkeys(market.list_seller_ids(), "lattice_exchange.seller")
-    modules |= {"archiver-0": "lattice_exchange.recovery"}
     commands = {key: ["-m", module] for key, module in modules.items()}
     commands |= {key: options.commands[key] for key in assign_roles(market).cheating_seller_ids}
     commands[CONTROL_ID] = ["-m", f"{__package__}.control_seller"]

@@ -80,7 +80,7 @@ class PlantedRecords:
         yield "sellers' traffic", b"".join(x.content for x in frames if x.is_incoming)
         yield "logs", b"".join(Path(x.log_file).read_bytes() for x in state.list_processes())
         yield "store", asyncio.run(_read_store(Path(state.get_process("exchange-0").config_file)))
-        paths = Path(state.get_process("archiver-0").data_directory).rglob("[!.]*")
+        paths = (self._cluster.state_directory / "archive").rglob("[!.]*")
         yield "archive", b"".join(_read_object(path) for path in paths if path.is_file())
 
 

@@ -187,9 +187,6 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     """
     await call.services.directory.refresh_state()
     party = call.services.directory.require_party(data.party_id)
-    await call.services.confirmations.require_archiver(
-        build_account_id(party), data.idempotency_key
-    )
     transfer = await call.services.withdrawals.record_transfer(
         call.caller, "record_withdrawal", data
     )
@@ -264,7 +261,7 @@ async def get_metrics(call: ApiCall) -> bytes:
 async def _confirm_transfer(call: ApiCall, party: Party, transfer: Transfer) -> Account:
     with report_unknown_outcome():
         ((entry, _),) = await call.services.ledger.get_entries([transfer.receipt.journal_sequence])
-        await call.services.confirmations.confirm_transfer(entry)
+        await call.services.confirmations.confirm_transfer(entry.sequence)
     await log_transfer(call.services.directory, entry)
     return describe_account(party, transfer.account)
 

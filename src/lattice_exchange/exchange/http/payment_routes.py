@@ -12,7 +12,6 @@ from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.settlement.confirmations import report_unknown_outcome
-from lattice_exchange.exchange.settlement.receipt_copies import require_receipted_state
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
@@ -38,10 +37,10 @@ async def create_payment(
     the same `idempotency_key`.
     """
     quote = await call.services.payments.identify_quote(data.quote)
-    await _require_receipted_payment(call, ledger_types.derive_payment_id(quote.quote_id))
+    await call.services.confirmations.admit_payment(ledger_types.derive_payment_id(quote.quote_id))
     payment = await call.services.payments.create_payment(call.identity.party_id, data, call.caller)
-    payment = await call.services.payments.wait_until_final(payment, wait_seconds)
     with report_unknown_outcome():
+        payment = await call.services.payments.wait_until_final(payment, wait_seconds)
         return await _confirm_payment(call.services, payment)
 
 
@@ -93,7 +92,6 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
 async def get_provenance(call: ApiCall, payment_id: str) -> SignedDocument:
     """Return a signed `Provenance` of the delivered model, which anyone can verify offline."""
     payment = await _get_confirmed_payment(call, payment_id)
-    await call.services.confirmations.confirm_provenance(payment)
     return await call.services.issued_documents.issue_provenance(payment)
 
 
@@ -150,12 +148,12 @@ def _describe_payment(payment: ledger_types.Payment, receipt: SignedDocument | N
 async def _confirm_payments(
     services: ApiServices, payments: list[ledger_types.Payment]
 ) -> list[Payment]:
-    """Describe `payments`. A receipt leaves only once the archive or this node has a copy."""
+    """Describe `payments`. A receipt leaves only once the archive has its payment."""
     receipts = await services.issued_documents.issue_receipts(payments)
     for payment, receipt in zip(payments, receipts, strict=True):
         services.ledger.confirm_position(payment.receipt)
         if receipt:
-            await services.confirmations.confirm_payment(payment, receipt)
+            await services.confirmations.confirm_payment(payment)
     return list(map(_describe_payment, payments, receipts))
 
 
@@ -170,19 +168,9 @@ async def _get_confirmed_payment(call: ApiCall, payment_id: str) -> ledger_types
     return payment
 
 
-async def _require_receipted_payment(call: ApiCall, payment_id: str) -> None:
-    """Raise `unavailable` if the store has lost a state that this node confirmed to the caller."""
-    # It is read first, so that a payment which ends meanwhile does not appear to be lost.
-    if (receipt := await call.services.receipt_copies.find_receipt(payment_id)) is None:
-        return
-    if call.identity.role == "operator" or receipt.buyer_id == call.identity.party_id:
-        require_receipted_state(receipt, await call.services.ledger.get_payment(payment_id))
-
-
 async def _get_visible_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
     """Return the payment. Another buyer's is indistinguishable from one that does not exist."""
     ledger, is_operator = call.services.ledger, call.identity.role == "operator"
-    await _require_receipted_payment(call, payment_id)
     if (payment := await ledger.get_payment(payment_id)) is None:
         await ledger.require_confirmed_history()
     if payment is None or not (is_operator or payment.buyer_id == call.identity.party_id):

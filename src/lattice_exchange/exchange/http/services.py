@@ -26,7 +26,6 @@ from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.event_feed import EventFeed
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.payments import PaymentService
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.withdrawals import WithdrawalService
 from lattice_exchange.exchange.signing.derivation import DerivationSecret
@@ -51,7 +50,6 @@ class ApiServices:
     ledger: Ledger
     archive: ArchiveMonitor
     confirmations: Confirmations
-    receipt_copies: ReceiptCopies
     issued_documents: IssuedDocuments
     signer: NodeSigner
     derivation_secret: DerivationSecret

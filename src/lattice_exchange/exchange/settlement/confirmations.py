@@ -1,100 +1,65 @@
-"""Holds back each confirmation until a restore could not undo it.
+"""The one durability rule of a market with an archive.
 
-The archive has it, or else this node has a copy that `restore` imports. A withdrawal cannot be
-taken back and a provenance cannot be signed again, so those need the archive.
+Invariants:
+    1. No receipt, refund, model, provenance or transfer leaves a node before the archive has it.
+    2. A movement of funds is refused for the archive's sake only before its commit. Afterwards
+       the answer is `outcome_unknown`, and a repeat with the same key gives the result.
 """
 
-import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-import structlog
-
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.settlement.copy_files import write_origin_proof
-from lattice_exchange.exchange.settlement.purchase_copies import PurchaseCopies
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
-from lattice_exchange.exchange.settlement.transfer_copies import TransferCopies, has_transfer
-from lattice_exchange.exchange.signing.derivation import DerivationSecret
-from lattice_exchange.ledger.types import EntryKind, JournalEntry, Payment
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
 
-_logger = structlog.get_logger()
 
-
-@dataclass(kw_only=True)
+@dataclass(frozen=True)
 class Confirmations:
-    """Each `confirm_*` method returns once its subject may leave the node."""
+    """Each method returns, or raises `unavailable` because the archive has stalled."""
 
     store: Store
     archive: ArchiveMonitor
-    receipt_copies: ReceiptCopies
-    derivation_secret: DerivationSecret
-    root_public_key: bytes
 
-    def __post_init__(self) -> None:
-        directory = self.receipt_copies.directory
-        self._purchase_copies = PurchaseCopies(self.store, directory, self.root_public_key)
-        self._transfer_copies = TransferCopies(directory)
-
-    async def require_archiver(self, account_id: str, idempotency_key: str) -> None:
-        """Refuse a new withdrawal that could not be confirmed, before it moves any funds."""
-        if self.archive.is_stalled() and not await has_transfer(
-            self.store, account_id, idempotency_key
+    async def admit_payment(self, payment_id: str) -> None:
+        """Refuse a new payment that could not be confirmed, before it holds any funds."""
+        if not (
+            await self.archive.is_current()
+            or await self.store.get_document(keys.PAYMENT_PREFIX + payment_id)
         ):
-            raise _build_stall_error("a withdrawal")
+            raise _build_stall_error("a payment")
 
-    async def confirm_transfer(self, entry: JournalEntry) -> None:
-        """Confirm a deposit or withdrawal, or raise `unavailable`."""
-        if await self.archive.wait_for_entry(entry.sequence):
-            return
-        if entry.kind is EntryKind.WITHDRAWAL and self.archive.is_required:
-            raise _build_stall_error(f"the confirmation of withdrawal {entry.reference!r}")
-        await self.copy_transfer(entry)
+    async def admit_transfer(self, account_id: str, idempotency_key: str) -> None:
+        """Like `admit_payment`, for a deposit or a withdrawal."""
+        if not (
+            await self.archive.is_current()
+            or await has_transfer(self.store, account_id, idempotency_key)
+        ):
+            raise _build_stall_error("a transfer")
 
-    async def copy_transfer(self, entry: JournalEntry) -> None:
-        """Keep a deposit or withdrawal on this node's disk, or raise `unavailable`."""
-        with self._convert_disk_error():
-            await self._write_origin_proof()
-            await self._transfer_copies.save_transfer(entry)
+    async def confirm_transfer(self, journal_sequence: int) -> None:
+        """Wait until the archive has a deposit or a withdrawal."""
+        await self._require_entry(journal_sequence, "the confirmation of the transfer")
 
-    async def confirm_payment(self, payment: Payment, receipt: SignedDocument) -> None:
-        """Confirm a final payment, with its refund and its model, or raise `unavailable`."""
-        if not await self._wait_for_payment(payment):
-            with self._convert_disk_error():
-                await self._write_origin_proof()
-                await self._purchase_copies.save_purchase(payment)
-                await self._purchase_copies.save_idempotency_key(payment)
-            with self._convert_disk_error():
-                await self.receipt_copies.save_receipt(
-                    payment.payment_id, receipt, payment.updated_at
-                )
-
-    async def confirm_provenance(self, payment: Payment) -> None:
-        """Confirm the provenance of a delivered payment, or raise `unavailable`."""
-        is_signable = payment.is_released and not payment.is_purchase_lost
-        if is_signable and self.archive.is_required and not await self._wait_for_payment(payment):
-            raise _build_stall_error(f"the provenance of {payment.payment_id}")
-
-    async def _write_origin_proof(self) -> None:
-        directory = self.receipt_copies.directory
-        await asyncio.to_thread(write_origin_proof, directory, self.derivation_secret)
-
-    async def _wait_for_payment(self, payment: Payment) -> bool:
+    async def confirm_payment(self, payment: Payment) -> None:
+        """Wait until the archive has a final payment, with its refund and its model."""
         sequence = max(payment.receipt.journal_sequence, payment.release_sequence)
-        return await self.archive.wait_for_entry(sequence)
+        await self._require_entry(sequence, f"the receipt of payment {payment.payment_id}")
 
-    @contextmanager
-    def _convert_disk_error(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            _logger.error("confirmation_not_copied", error=str(error))
-            if self.archive.is_required:
-                raise _build_stall_error("without a copy on this node's disk, the write") from error
+    async def _require_entry(self, sequence: int, subject: str) -> None:
+        if self.archive.is_required and not await self.archive.wait_for_entry(sequence):
+            raise _build_stall_error(subject)
+
+
+async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> bool:
+    """Return whether the ledger in `store` has moved an account's funds under that key."""
+    key = keys.build_transfer_outcome_key(account_id, idempotency_key)
+    outcome = await store.get_object(key, Outcome)
+    return outcome is not None and outcome.transfer is not None
 
 
 @contextmanager
@@ -106,9 +71,6 @@ def report_unknown_outcome() -> Iterator[None]:
         raise StoreError(ErrorCode.OUTCOME_UNKNOWN, error.message) from error
 
 
-def _build_stall_error(subject: str) -> LatticeError:
-    message = (
-        f"{subject} needs the archive, which has stalled; "
-        "repeat the request once `lattice ledger archive` has caught up"
-    )
-    return LatticeError(ErrorCode.UNAVAILABLE, message)
+def _build_stall_error(subject: str) -> StoreError:
+    message = f"{subject} needs the archive, which has stalled; repeat the request later"
+    return StoreError(ErrorCode.UNAVAILABLE, message)

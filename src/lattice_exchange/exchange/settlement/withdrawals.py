@@ -41,6 +41,8 @@ class WithdrawalService:
         directory, key_name = self.directory, caller.identity.key_name
         plan_approval = partial(directory.approvals.plan_approval, action, request, key_name)
         approval = plan_approval()
+        account_id = self._get_account_id(request)
+        await self.confirmations.admit_transfer(account_id, request.idempotency_key)
 
         async def submit(authorization: Authorization) -> Transfer:
             nonlocal approval
@@ -125,7 +127,7 @@ class WithdrawalService:
         """The transfer that has the request's idempotency key may be another request's."""
         with report_unknown_outcome():
             ((entry, _),) = await self.ledger.get_entries([transfer.receipt.journal_sequence])
-            await self.confirmations.confirm_transfer(entry)
+            await self.confirmations.confirm_transfer(entry.sequence)
         await log_transfer(self.directory, entry)
         is_same_key = entry.details.get("key_name") == approval.requested_by
         is_duplicate = self.directory.approvals.has_completed_duplicate(approval)

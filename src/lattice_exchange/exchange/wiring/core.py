@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from lattice_exchange.exchange import archive_monitor, node_registry
+from lattice_exchange.exchange.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.background import run_on_change, run_periodically
 from lattice_exchange.exchange.cluster_version import (
     PROGRESS_KEY,
@@ -29,7 +30,6 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.parties.revocation_copy import RevocationCopy
 from lattice_exchange.exchange.placement import peers
 from lattice_exchange.exchange.placement.preparations import PreparationQueue
-from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.signing.key_files import (
     KeyFiles,
     load_derivation_secret,

@@ -30,7 +30,6 @@ class ExchangeNode(SettlementServices):
             cluster_version=self.cluster_version,
             archive=self.archive,
             confirmations=self.confirmations,
-            receipt_copies=self.confirmations.receipt_copies,
             issued_documents=self.issued_documents,
             signer=self.signer,
             derivation_secret=self.derivation_secret,

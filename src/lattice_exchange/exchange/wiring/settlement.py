@@ -10,7 +10,6 @@ from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.issued_documents import IssuedDocuments
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.payments import PaymentService
-from lattice_exchange.exchange.settlement.receipt_copies import ReceiptCopies
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
@@ -83,13 +82,7 @@ class SettlementServices(SellerServices):
             signer=self.signer,
             delivery_reader=self.delivery_reader,
         )
-        self.confirmations = Confirmations(
-            root_public_key=self.signer.public_key,
-            derivation_secret=self.derivation_secret,
-            store=self.store,
-            archive=self.archive,
-            receipt_copies=ReceiptCopies(self.config.data_directory, self.signer.verifier),
-        )
+        self.confirmations = Confirmations(store, self.archive)
         self.withdrawals = WithdrawalService(
             directory=self.directory,
             ledger=self.ledger,

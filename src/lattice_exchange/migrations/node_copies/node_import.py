@@ -4,32 +4,24 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from lattice_exchange.exchange.config import ExchangeConfig, find_node_config
-from lattice_exchange.exchange.settlement.copy_files import has_node_copies, has_origin_proof
-from lattice_exchange.exchange.settlement.receipt_copies import (
+from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
+from lattice_exchange.exchange.signing.verifier import DocumentVerifier
+from lattice_exchange.ledger.types import EntryKind, JournalEntry
+from lattice_exchange.migrations.node_copies.copy_files import has_node_copies, has_origin_proof
+from lattice_exchange.migrations.node_copies.purchase_copies import CopyImporter
+from lattice_exchange.migrations.node_copies.receipt_copies import (
     get_receipt_directory,
-    is_receipt_lost,
     read_receipt_copies,
 )
-from lattice_exchange.exchange.settlement.transfer_copies import (
-    build_outcome_key,
-    describe_transfer,
-    find_lost_transfers,
+from lattice_exchange.migrations.node_copies.transfer_copies import (
     import_transfers,
     read_transfer_copies,
 )
-from lattice_exchange.exchange.signing.key_files import KeyFiles, load_derivation_secret
-from lattice_exchange.exchange.signing.verifier import DocumentVerifier
-from lattice_exchange.ledger.idempotency import Outcome
-from lattice_exchange.ledger.keys import PAYMENT_PREFIX
-from lattice_exchange.ledger.types import EntryKind, JournalEntry, Payment
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.recovery.archive.snapshot import SavedStore, find_saved_document
 from lattice_exchange.recovery.receipt_import import (
     ImportResult,
-    ReceiptImporter,
-    find_lost_receipts,
     iterate_receipts,
 )
 from lattice_exchange.store.base import Store
@@ -60,12 +52,6 @@ class ConfirmedWrites:
             f"{file} is no intact receipt of this market" for file in unverified_files
         ]
         self.problems += problems
-
-
-def read_own_writes(config_file: Path) -> ConfirmedWrites:
-    """Return the copies that the node of `config_file` has kept, if it is on this machine."""
-    config = find_node_config(config_file)
-    return ConfirmedWrites() if config is None else read_node_writes(config)
 
 
 def read_node_writes(config: ExchangeConfig) -> ConfirmedWrites:
@@ -101,34 +87,6 @@ def read_given_writes(
     return writes
 
 
-def select_unarchived_writes(archive: SavedStore, writes: ConfirmedWrites) -> ConfirmedWrites:
-    """Return the payments and transfers of `writes` that `archive` lacks. It blocks."""
-
-    def is_unarchived(receipt: Receipt) -> bool:
-        document = find_saved_document(archive, PAYMENT_PREFIX + receipt.payment_id)
-        return is_receipt_lost(receipt, None if document is None else document.decode(Payment))
-
-    def is_transfer_saved(entry: JournalEntry) -> bool:
-        document = find_saved_document(archive, build_outcome_key(entry))
-        return document is not None and document.decode(Outcome).transfer is not None
-
-    return ConfirmedWrites(
-        receipts=list(filter(is_unarchived, writes.receipts)),
-        transfers=[entry for entry in writes.transfers if not is_transfer_saved(entry)],
-    )
-
-
-async def describe_lost_writes(store: Store, writes: ConfirmedWrites) -> list[str]:
-    """Describe each of `writes` that `store` lacks, and each unreadable one."""
-    receipts = await find_lost_receipts(store, writes.receipts)
-    transfers = await find_lost_transfers(store, writes.transfers)
-    return [
-        *(f"the store lacks payment {x.payment_id}, whose receipt this node has" for x in receipts),
-        *(f"the store lacks {describe_transfer(x)}, which this node confirmed" for x in transfers),
-        *writes.problems,
-    ]
-
-
 async def import_writes(
     store: Store, writes: ConfirmedWrites
 ) -> tuple[list[ImportResult], list[str]]:
@@ -136,6 +94,6 @@ async def import_writes(
     deposits = [entry for entry in writes.transfers if entry.kind is EntryKind.DEPOSIT]
     withdrawals = [entry for entry in writes.transfers if entry.kind is not EntryKind.DEPOSIT]
     problems = writes.problems + await import_transfers(store, deposits)
-    importer = ReceiptImporter(store, writes.directories)
+    importer = CopyImporter(store, writes.directories)
     results = await importer.import_receipts(writes.receipts)
     return results, problems + importer.problems + await import_transfers(store, withdrawals)

@@ -1,43 +1,38 @@
-"""After a recovery of the store, a node imports its `receipts/` before it serves."""
+"""A node imports what the store lacks of its `receipts/` before it serves, and then removes it."""
 
 import asyncio
-from contextlib import suppress
+import shutil
 
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.settlement.receipt_copies import get_receipt_directory
-from lattice_exchange.exchange.settlement.transfer_copies import find_lost_transfers
 from lattice_exchange.migrations.node_copies.node_import import (
     ConfirmedWrites,
     import_writes,
     read_node_writes,
 )
-from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.migrations.node_copies.receipt_copies import get_receipt_directory
+from lattice_exchange.migrations.node_copies.transfer_copies import find_lost_transfers
 from lattice_exchange.recovery.receipt_import import find_lost_receipts
-from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
 from lattice_exchange.store.base import Store
 
 _logger = structlog.get_logger()
 
 
 class StartupImport:
-    """Imports the node's copies once for each `request_node_imports`."""
+    """The directory remains until the archive has all of it, so a crash repeats the import."""
 
     def __init__(self, config: ExchangeConfig) -> None:
-        self._is_complete = False
         self._config = config
-        self._id_file = get_receipt_directory(config.data_directory) / "imported-recovery"
+        self._directory = get_receipt_directory(config.data_directory)
         self._refused_writes: ConfirmedWrites | None = None
+        self._is_imported = self._has_problems = False
 
     async def import_copies(self, store: Store) -> None:
-        """Call this periodically, because another node's deposit may have funded a payment."""
-        if self._is_complete:
-            return
-        request = await store.get_monotonic(RECOVERY_ID_KEY)
-        if request is None or request.value == await asyncio.to_thread(self._read_imported_id):
-            self._is_complete = True
+        """Import the copies that the store still lacks."""
+        if self._is_imported or not await asyncio.to_thread(self._directory.exists):
             return
         writes = self._refused_writes or await asyncio.to_thread(read_node_writes, self._config)
         results, problems = await import_writes(store, writes)
@@ -50,12 +45,17 @@ class StartupImport:
         receipts = await find_lost_receipts(store, writes.receipts)
         transfers = await find_lost_transfers(store, writes.transfers)
         self._refused_writes = ConfirmedWrites(receipts, transfers, writes.directories)
-        if not (receipts or transfers):
-            self._is_complete = True
-            with suppress(OSError):  # The next start then repeats the import.
-                await asyncio.to_thread(write_private_file, self._id_file, request.value)
+        self._has_problems |= len(problems) > len(transfers)  # Each refused transfer has one.
+        self._is_imported = not (receipts or transfers)
 
-    def _read_imported_id(self) -> bytes | None:
-        with suppress(OSError):
-            return self._id_file.read_bytes()
-        return None
+    async def finish_import(self, store: Store, archive: ArchiveMonitor) -> None:
+        """Call this periodically, because another node's deposit may have funded a payment."""
+        await self.import_copies(store)
+        if not self._is_imported or (archive.is_required and not await archive.wait_for_writes()):
+            return
+        # Its name also keeps a later start from undoing a restore of an earlier state.
+        imported_directory = self._directory.with_name("imported-receipts")
+        await asyncio.to_thread(self._directory.rename, imported_directory)
+        self._is_imported = False
+        if archive.is_required and not self._has_problems:
+            await asyncio.to_thread(shutil.rmtree, imported_directory)

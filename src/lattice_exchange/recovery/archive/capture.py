@@ -97,7 +97,7 @@ class StoreCapture:
                 await self._read_batches(self._retry_read_changes)
                 read_time = time.monotonic()
         await self._read_batches(self._retry_read_changes)
-        self.runs = writer.finish_run() + self.runs
+        self.runs = await asyncio.to_thread(writer.finish_run) + self.runs
 
     def iterate_documents(self, prefix: str) -> Iterator[Document]:
         """Yield the changed documents under `prefix` in key order. It blocks."""

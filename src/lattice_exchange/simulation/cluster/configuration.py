@@ -55,7 +55,7 @@ def configure_cluster(
     keys = MarketKeys.load_or_create(state_directory / "keys", node_config_files)
     state = _load_or_create_state(state_directory, keys, options)
     _add_exchange_nodes(state, state_directory, keys, options, len(market.list_seller_ids()))
-    _add_archiver(state, options)
+    _require_same_archive(state, options)
     _add_sellers(state, state_directory, keys, options, market)
     return state
 
@@ -150,8 +150,7 @@ def _add_exchange_nodes(
         add_process(state, "exchange", node_id, config_file, Path(config.data_directory))
 
 
-def _add_archiver(state: ClusterState, options: ClusterOptions) -> None:
-    """Add an archiver if the first node has an `archive`. It reads that node's configuration."""
+def _require_same_archive(state: ClusterState, options: ClusterOptions) -> None:
     config_file = Path(state.list_processes("exchange")[0].config_file)
     location = load_archive_location(config_file)
     if (requested := options.exchange_settings.get("archive")) and requested != location:
@@ -160,8 +159,6 @@ def _add_archiver(state: ClusterState, options: ClusterOptions) -> None:
             f"the cluster was created with archive={location!r}, got {requested!r}; "
             f"set `archive` in {config_file} and the other nodes' files",
         )
-    if location and not state.archivers:
-        add_process(state, "archiver", "archiver-0", config_file, location)
 
 
 def _add_sellers(
@@ -203,4 +200,4 @@ def add_process(
         config_file=str(config_file),
         log_file=str(config_file.with_name(f"{process_id}.log")),
     )
-    (state.archivers if role == "archiver" else state.processes).append(record)
+    state.processes.append(record)

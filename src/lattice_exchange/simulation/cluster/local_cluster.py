@@ -137,7 +137,8 @@ class LocalCluster:
         # Both calls run an event loop. They get a thread, because a notebook's thread has a loop.
         if replicas:
             start_daemon_call(locate_mongod).result()  # Fails with the cause, not with a timeout.
-        self._start_processes(replicas + nodes + self.state.archivers)
+        processes.stop_processes(self.state.archivers)
+        self._start_processes(replicas + nodes)
         if replicas:
             start_daemon_call(lambda: asyncio.run(self._initialize_replicas(replicas))).result()
         readiness.wait_for_nodes(self.state)

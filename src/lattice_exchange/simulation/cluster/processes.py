@@ -17,13 +17,13 @@ from pathlib import Path
 
 import psutil
 
+from lattice_exchange.exchange.archiver_process import ARCHIVER_MODULE
 from lattice_exchange.simulation.cluster.state import ProcessRecord, ProcessRole
 
 ROLE_MODULES: dict[ProcessRole, str] = {
     "exchange": "lattice_exchange.exchange",
     "replica": "lattice_exchange.store.replication",
     "seller": "lattice_exchange.seller",
-    "archiver": "lattice_exchange.recovery",
 }
 SHUTDOWN_TIMEOUT_SECONDS = 15.0
 POLL_INTERVAL_SECONDS = 0.05
@@ -80,6 +80,15 @@ def list_live_processes(records: Iterable[ProcessRecord]) -> list[psutil.Process
         for member in members
         if _is_alive(member)
     ]
+
+
+def list_archivers(records: Iterable[ProcessRecord]) -> list[psutil.Process]:
+    """Return the archivers that the nodes among `records` have started."""
+    archivers = []
+    for process in list_live_processes(records):
+        with suppress(psutil.Error):
+            archivers += [process] * (ARCHIVER_MODULE in process.cmdline())
+    return archivers
 
 
 def stop_processes(records: Sequence[ProcessRecord]) -> None:

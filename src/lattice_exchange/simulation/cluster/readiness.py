@@ -15,6 +15,7 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
+from lattice_exchange.store.archive_locations import load_archive_location
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.messages import Phase
 from lattice_exchange.store.replication.transport import SupervisorClient
@@ -64,13 +65,12 @@ def wait_for_nodes(state: ClusterState) -> None:
 
 
 def wait_for_archive(state: ClusterState) -> None:
-    """Give the archiver time to catch up. The market also runs without it, and reports its lag."""
-    if all(map(processes.is_paused, state.archivers)):
+    """Give the archive time to catch up, because payments and deposits wait for it."""
+    if not load_archive_location(Path(state.list_processes("exchange")[0].config_file)):
         return
     deadline = time.monotonic() + _ARCHIVE_TIMEOUT_SECONDS
     with _connect_to_node(state, _list_unpaused_api_urls(state)[0], retry_seconds=60.0) as client:
         while client.get_cluster_status().archive_warning and time.monotonic() < deadline:
-            require_running(state.archivers)
             time.sleep(POLL_INTERVAL_SECONDS)
 
 

@@ -42,11 +42,12 @@ class ClusterState(msgspec.Struct, kw_only=True):
     seller_api_keys: dict[str, str] = {}
     replica_count: int
     processes: list[ProcessRecord] = []
+    # Releases 0.4.0 and 0.5.0 started these. They are only stopped.
     archivers: list[ProcessRecord] = []
 
     def list_processes(self, role: ProcessRole | None = None) -> list[ProcessRecord]:
-        """Return those of `processes` and `archivers` that have `role`, or all of them."""
-        return [item for item in self.processes + self.archivers if role in (None, item.role)]
+        """Return those of `processes` that have `role`, or all of them."""
+        return [item for item in self.processes if role in (None, item.role)]
 
     def get_process(self, process_id: str) -> ProcessRecord:
         """Return the process whose `id` is `process_id`."""

@@ -1,4 +1,4 @@
-"""A restore imports all that a node confirmed after the backup: funds, refunds and models."""
+"""An import applies all that a node of 0.5.0 has copied: funds, refunds and models."""
 
 import asyncio
 import shutil
@@ -9,19 +9,17 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.archive_end import ArchiveEndRecorder
 from lattice_exchange.exchange.settlement import purchases
-from lattice_exchange.exchange.settlement.archive_end import ArchiveEndRecorder
-from lattice_exchange.exchange.settlement.issued_documents import build_receipt
-from lattice_exchange.exchange.settlement.purchase_copies import read_final_purchase
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.migrations.node_copies import node_import
+from lattice_exchange.migrations.node_copies.startup_import import StartupImport
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.recovery.archive.commits import build_commit_name
-from lattice_exchange.recovery.restore_marker import RECOVERY_ID_KEY
-from lattice_exchange.store.base import DamagedStoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_backup, write_backup
+from testing.node_copies import copy_payment, copy_transfer
 from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, LINE_CENTS, run_with_market
 from tests.exchange.market.purchases import test_delivery
 from tests.exchange.market.purchases.test_delivery import (
@@ -63,9 +61,7 @@ async def open_restored_store(market):
 
 
 async def confirm_payment(market, payment):
-    node = market.nodes[0]
-    receipt = node.signer.sign_document(build_receipt(payment))
-    await node.build_api_services().confirmations.confirm_payment(payment, receipt)
+    await copy_payment(market.nodes[0], payment)
 
 
 async def confirm_transfer(market, record_transfer, amount_cents):
@@ -73,7 +69,18 @@ async def confirm_transfer(market, record_transfer, amount_cents):
         BUYER_ACCOUNT_ID, amount_cents, idempotency_key=f"transfer-{amount_cents}"
     )
     ((entry, _),) = await market.ledger.get_entries([transfer.receipt.journal_sequence])
-    await market.nodes[0].build_api_services().confirmations.confirm_transfer(entry)
+    copy_transfer(market.nodes[0], entry)
+
+
+async def restore_with_copies(market, config, *options):
+    """Restore the backup, and return the result of importing the first node's copies."""
+    restore = await invoke_command("restore", market.directory / "backup", *config)
+    assert restore.exit_code == 0, restore.output
+    return await invoke_command("import-receipts", get_receipt_directory(market), *config, *options)
+
+
+def list_lost_data(result):
+    return [item["lost_data"] for item in msgspec.json.decode(result.stdout)]
 
 
 async def purchase_after_backup(market):
@@ -111,6 +118,9 @@ async def test_import_restores_transfers_refunds_and_models(
     config = write_restore_config(market, is_other_node=is_other_node)
 
     results = [await invoke_command("restore", market.directory / "backup", *config)]
+    if not is_other_node:
+        async with open_restored_store(market) as store:
+            await StartupImport(market.nodes[0].config).import_copies(store)
     for _ in range(2 * is_other_node):
         directory = get_receipt_directory(market)
         results.append(await invoke_command("import-receipts", directory, *config))
@@ -133,7 +143,7 @@ async def test_refunded_payment_is_imported_after_another_node_has_spent_its_ref
     available_cents = (await market.ledger.get_account(BUYER_ACCOUNT_ID)).available_cents
     await confirm_transfer(market, market.ledger.record_withdrawal, available_cents)
     config = write_restore_config(market)
-    await invoke_command("restore", market.directory / "backup", *config)
+    await restore_with_copies(market, config)
 
     result = await invoke_command("import-receipts", other_directory, *config)
 
@@ -145,20 +155,7 @@ async def test_refunded_payment_is_imported_after_another_node_has_spent_its_ref
 
 @pytest.mark.parametrize("lost_data", ["task", "model"])
 @run_with_market()
-async def test_restore_names_what_an_imported_payment_has_lost(market, lost_data):
-    payment = await purchase_after_backup(market)
-    if lost_data == "model":
-        (get_receipt_directory(market) / f"{payment.payment_id}.delivery").unlink()
-    config = write_restore_config(market)
-
-    restore = await invoke_command("restore", market.directory / "backup", *config)
-
-    assert f"the {lost_data} of payment {payment.payment_id} is lost" in restore.stderr
-
-
-@pytest.mark.parametrize("lost_data", ["task", "model"])
-@run_with_market()
-async def test_repeat_of_an_interrupted_restore_names_the_lost_data(market, monkeypatch, lost_data):
+async def test_repeat_of_an_interrupted_import_names_the_lost_data(market, monkeypatch, lost_data):
     payment = await purchase_after_backup(market)
     directory, config = get_receipt_directory(market), write_restore_config(market)
     if lost_data == "model":
@@ -166,29 +163,12 @@ async def test_repeat_of_an_interrupted_restore_names_the_lost_data(market, monk
     with monkeypatch.context() as patch:  # The payment's import precedes that of withdrawals.
         failure = AsyncMock(side_effect=[[], OSError("interrupted")])
         patch.setattr(node_import, "import_transfers", failure)
-        interrupted = await invoke_command("restore", market.directory / "backup", *config)
+        interrupted = await restore_with_copies(market, config)
 
-    restore = await invoke_command("restore", market.directory / "backup", *config)
     repeat = await invoke_command("import-receipts", directory, *config, "--json")
 
-    assert (interrupted.exit_code, restore.exit_code) == (1, 0)
-    assert f"the {lost_data} of payment {payment.payment_id} is lost" in restore.stderr
-    assert [item["lost_data"] for item in msgspec.json.decode(repeat.stdout)] == [lost_data]
-
-
-@run_with_market()
-async def test_damaged_model_does_not_withhold_its_receipt(market):
-    payment = await purchase_after_backup(market)
-    await asyncio.to_thread(shutil.rmtree, directory := get_receipt_directory(market))
-    (manifest,) = await market.nodes[0].store.scan_documents("blob/purchased-model/")
-    flip_stored_bit(market.directory / "store.db", manifest.key)
-
-    await confirm_payment(market, payment)
-
-    assert (directory / f"{payment.payment_id}.json").exists()
-    assert read_final_purchase(directory, payment.payment_id).result is not None
-    with pytest.raises(DamagedStoreError):
-        await market.nodes[0].delivery_reader.export_model(payment)
+    assert (interrupted.exit_code, repeat.exit_code) == (1, 0)
+    assert list_lost_data(repeat) == [lost_data]
 
 
 @run_with_market()
@@ -202,10 +182,10 @@ async def test_copy_without_its_model_leaves_the_delivery_unfinished(market):
     await confirm_payment(market, payment)
     config = write_restore_config(market)
 
-    restore = await invoke_command("restore", market.directory / "backup", *config)
+    result = await restore_with_copies(market, config, "--json")
 
     assert (await invoke_command("verify", *config)).exit_code == 0
-    assert f"the model of payment {payment.payment_id} is lost" in restore.stderr
+    assert list_lost_data(result) == ["model"]
     async with open_restored_store(market) as store:
         assert len(await Ledger(store).list_undelivered_payments()) == 1
 
@@ -228,15 +208,13 @@ async def test_import_names_each_copy_that_it_cannot_apply(market):
     for file in damaged_files:
         file.write_bytes(file.read_bytes()[:-1])
 
-    restore = await invoke_command("restore", market.directory / "backup", *config, "--json")
-    verification = await invoke_command("verify", *config, "--json")
+    first_import = await restore_with_copies(market, config)
     forgery = await invoke_command("import-receipts", sent_directory, *config)
     delivery_file.write_bytes(delivery_content)
     late_import = await invoke_command("import-receipts", directory, *config)
 
-    assert [result.exit_code for result in (restore, verification, late_import)] == [1, 1, 1]
-    assert [file.name in restore.stdout for file in damaged_files] == [True] * 3
-    assert "damaged.json" in verification.stdout
+    assert [result.exit_code for result in (first_import, late_import)] == [1, 1]
+    assert [file.name in first_import.stderr for file in damaged_files] == [True] * 3
     assert "no proof that a node" in str(forgery.exception)
     assert "was released without its delivery" in late_import.stderr
 
@@ -258,12 +236,12 @@ async def test_lost_rows_of_an_imported_payment_cause_no_refund(
     await market.crash_node(0)
     market.destroy_store()
     (config_file,) = (market.directory / "node-0").glob("*.toml")
-    restore = await invoke_command("restore", market.directory / "backup", "--config", config_file)
+    result = await restore_with_copies(market, ("--config", config_file))
 
     await market.start_node("node-0")
     payment = await wait_for_release(market, payment)
 
-    assert (restore.exit_code, payment.refunded_cents) == (0, expected_cents)
+    assert (result.exit_code, payment.refunded_cents) == (0, expected_cents)
     cause = "could not be built" if expected_cents else "its model is lost"
     with pytest.raises(LatticeError, match=cause):
         await market.nodes[1].delivery_reader.export_model(payment)
@@ -272,67 +250,36 @@ async def test_lost_rows_of_an_imported_payment_cause_no_refund(
 
 @pytest.mark.parametrize("archive_state", ["absent", "damaged", "truncated", "intact"])
 @run_with_market()
-async def test_ignoring_a_lost_archive_keeps_the_nodes_copies(market, archive_state):
+async def test_ignoring_an_archive_reports_its_lost_writes_unless_it_is_intact(
+    market, archive_state
+):
     store, archive = market.nodes[0].store, market.directory / "archive"
     await write_backup(store, market.directory / "backup")
-    if archive_state != "absent":
-        await write_backup(store, archive)
-    if archive_state == "damaged":
-        await asyncio.to_thread(shutil.rmtree, archive / "objects")
-    await confirm_transfer(market, market.ledger.record_deposit, 7)
-    if archive_state in ("truncated", "intact"):
-        last_number = open_backup(archive).commit.number
-        entry_count = (await write_backup(store, archive)).entry_count
-        monitor = Mock(get_archived_sequence=lambda: entry_count)
-        await ArchiveEndRecorder(monitor, market.nodes[0].config.data_directory).save_end()
+    await write_backup(store, archive)
+    last_number = open_backup(archive).commit.number
+    await market.ledger.record_deposit(BUYER_ACCOUNT_ID, 7, idempotency_key="later")
+    entry_count = (await write_backup(store, archive)).entry_count
+    monitor = Mock(get_archived_sequence=lambda: entry_count)
+    await ArchiveEndRecorder(monitor, market.nodes[0].config.data_directory).save_end()
     if archive_state == "truncated":
         for number in range(open_backup(archive).commit.number, last_number, -1):
             (archive / build_commit_name(number)).unlink()
+    elif archive_state != "intact":
+        await asyncio.to_thread(
+            shutil.rmtree, archive / ("" if archive_state == "absent" else "objects")
+        )
     config = write_restore_config(market, archive=str(archive))
 
     restore = await invoke_command(
         "restore", market.directory / "backup", "--ignore-archive", *config
     )
 
-    is_imported = archive_state != "intact"  # Otherwise the operator has chosen the backup's state.
     async with open_restored_store(market) as restored:
-        account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
-        assert (await restored.get_document(RECOVERY_ID_KEY) is not None) == is_imported
-    assert account.available_cents == DEPOSIT_CENTS + 7 * is_imported
-    # The lost commits may have had writes of which this node has no copy.
-    assert restore.exit_code == (archive_state == "truncated")
-    assert ("its last commits are lost" in restore.output) == (archive_state == "truncated")
-
-
-@pytest.mark.parametrize("is_archived", [False, True])
-@run_with_market()
-async def test_ignoring_an_archive_names_the_confirmed_writes_that_it_lacks(market, is_archived):
-    store, archive = market.nodes[0].store, market.directory / "archive"
-    await write_backup(store, archive)
-    payment = await purchase_after_backup(market)
-    await confirm_transfer(market, market.ledger.record_deposit, 7)
-    if is_archived:
-        await write_backup(store, archive)
-    config = write_restore_config(market, archive=str(archive))
-
-    restore = await invoke_command(
-        "restore", market.directory / "backup", "--ignore-archive", *config, "--json"
-    )
-
-    problems = " ".join(msgspec.json.decode(restore.stdout)["problems"])
-    assert restore.exit_code == (0 if is_archived else 1)
-    assert [name in problems for name in (payment.payment_id, "transfer-7")] == [
-        not is_archived
-    ] * 2
-    async with open_restored_store(market) as restored:
-        assert await restored.get_document(RECOVERY_ID_KEY) is None  # No node imports its copies.
-        ledger = Ledger(restored)
-        assert await ledger.get_payment(payment.payment_id) is None
-        assert (await ledger.get_account(BUYER_ACCOUNT_ID)).available_cents == DEPOSIT_CENTS
-    assert (
-        await invoke_command("import-receipts", get_receipt_directory(market), *config)
-    ).exit_code == 0
-    assert (await invoke_command("verify", "--ignore-archive", *config)).exit_code == 0
+        assert (
+            await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
+        ).available_cents == DEPOSIT_CENTS
+    is_loss = archive_state != "intact"  # Otherwise the operator has chosen the backup's state.
+    assert (restore.exit_code, "its last commits are lost" in restore.output) == (is_loss, is_loss)
 
 
 @run_with_market()

@@ -8,11 +8,10 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.settlement import delivery, purchases
-from lattice_exchange.exchange.settlement.transfer_copies import import_transfers
 from lattice_exchange.exchange.signing.ring_store import RingStore
-from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_seller_account_id
+from lattice_exchange.migrations.node_copies.transfer_copies import import_transfers
 from lattice_exchange.protocol.api_payments import Provenance
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -21,7 +20,7 @@ from lattice_exchange.protocol.signatures import encode_payload, hash_payload
 from lattice_exchange.recovery.ledger_verification import verify_store
 from lattice_exchange.store.base import StoreError
 from testing.archives import write_backup
-from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, run_with_market, wait_until
+from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
 from tests.exchange.market.purchases import test_delivery
 from tests.exchange.market.purchases.test_delivery import (
     NOTHING_AT_RISK,
@@ -33,13 +32,12 @@ from tests.exchange.market.purchases.test_delivery import (
 from tests.exchange.market.purchases.test_imported_deliveries import (
     BUYER_ACCOUNT_ID,
     confirm_payment,
-    confirm_transfer,
     open_restored_store,
     purchase_after_backup,
+    restore_with_copies,
     write_restore_config,
 )
 from tests.ledger.test_archive_losses import invoke_command
-from tests.ledger.test_damaged_documents import flip_stored_bit
 
 build_errors = test_delivery.build_errors
 
@@ -49,8 +47,8 @@ async def restore_and_restart(market):
     await market.crash_node(0)
     market.destroy_store()
     (config_file,) = (market.directory / "node-0").glob("*.toml")
-    restore = await invoke_command("restore", market.directory / "backup", "--config", config_file)
-    assert restore.exit_code == 0, restore.output
+    result = await restore_with_copies(market, ("--config", config_file))
+    assert result.exit_code == 0, result.output
     await market.start_node("node-0")
     assert (await verify_store(market.nodes[-1].store)).problems == []
     return market.nodes[-1]
@@ -207,7 +205,7 @@ async def test_idempotency_key_of_an_imported_payment_pays_no_other_quote(market
         payment = await market.ledger.void_payment(payment.payment_id, "hold_expired")
     await confirm_payment(market, payment)
 
-    await invoke_command("restore", market.directory / "backup", *write_restore_config(market))
+    await restore_with_copies(market, write_restore_config(market))
 
     async with open_restored_store(market) as store:
         assert (await Ledger(store).get_payment(payment.payment_id)).status == status
@@ -241,7 +239,7 @@ async def test_import_restores_the_endorsement_of_a_quote(market):
     payment = await purchase_after_backup(market)
     purchase = await purchases.PurchaseStore(market.nodes[0].store).get_purchase(payment.payment_id)
 
-    await invoke_command("restore", market.directory / "backup", *write_restore_config(market))
+    await restore_with_copies(market, write_restore_config(market))
 
     async with open_restored_store(market) as store:
         endorsements = await RingStore(store, signer.public_key).read_endorsements()
@@ -292,49 +290,3 @@ async def test_recent_imported_transfer_counts_against_the_threshold(
         expected_code = None if age_hours else ErrorCode.APPROVAL_REQUIRED
         assert getattr(result, "code", None) == expected_code
         assert (await verify_store(store)).problems == []
-
-
-@pytest.mark.parametrize(
-    "damaged_key",
-    [
-        keys.ACCOUNT_PREFIX + BUYER_ACCOUNT_ID,
-        keys.build_transfer_outcome_key(BUYER_ACCOUNT_ID, "transfer-7"),
-    ],
-)
-@run_with_market()
-async def test_ignoring_an_inconsistent_archive_imports_the_nodes_copies(market, damaged_key):
-    store, archive = market.nodes[0].store, market.directory / "archive"
-    await write_backup(store, market.directory / "backup")
-    await confirm_transfer(market, market.ledger.record_deposit, 7)
-    flip_stored_bit(market.directory / "store.db", damaged_key, index=0)
-    assert (await write_backup(store, archive)).problems
-    config = write_restore_config(market, archive=str(archive))
-
-    restore = await invoke_command(
-        "restore", market.directory / "backup", "--ignore-archive", *config
-    )
-
-    async with open_restored_store(market) as restored:
-        account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
-    assert (restore.exit_code, account.available_cents) == (0, DEPOSIT_CENTS + 7)
-
-
-@run_with_market()
-async def test_ignoring_an_archive_with_a_damaged_purchase_imports_the_nodes_copies(market):
-    store, archive = market.nodes[0].store, market.directory / "archive"
-    payment = await purchase_after_backup(market)
-    await confirm_transfer(market, market.ledger.record_deposit, 7)
-    expected_account = await market.ledger.get_account(BUYER_ACCOUNT_ID)
-    flip_stored_bit(market.directory / "store.db", f"purchase/{payment.payment_id}")
-    await write_backup(store, archive)
-    assert (await invoke_command("verify-backup", archive)).exit_code == 1
-    config = write_restore_config(market, archive=str(archive))
-
-    restore = await invoke_command(
-        "restore", market.directory / "backup", "--ignore-archive", *config
-    )
-
-    async with open_restored_store(market) as restored:
-        account = await Ledger(restored).get_account(BUYER_ACCOUNT_ID)
-        assert (restore.exit_code, account) == (0, expected_account)
-        assert (await Ledger(restored).get_payment(payment.payment_id)).is_released

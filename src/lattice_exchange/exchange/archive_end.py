@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.archive_monitor import ArchiveMonitor
-from lattice_exchange.exchange.settlement.receipt_copies import get_receipt_directory
 from lattice_exchange.protocol.files import write_private_file
 
 
@@ -21,7 +20,7 @@ class ArchiveEnd(msgspec.Struct, frozen=True):
 
 
 class ArchiveEndRecorder:
-    """Writes to `receipts/` in `data_directory`, which an operator deletes to accept a loss."""
+    """Writes to `data_directory`."""
 
     def __init__(self, archive: ArchiveMonitor, data_directory: str) -> None:
         self._archive = archive
@@ -39,4 +38,4 @@ class ArchiveEndRecorder:
 
 def build_end_path(data_directory: str) -> Path:
     """Return the file of a node's `ArchiveEnd`."""
-    return get_receipt_directory(data_directory) / "archive-end"
+    return Path(data_directory) / "archive-end"

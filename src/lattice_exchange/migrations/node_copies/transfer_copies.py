@@ -1,29 +1,15 @@
-"""A node's copies of the deposits and withdrawals that it confirmed without the archive."""
+"""Imports a node's copies of the deposits and withdrawals that it confirmed without the archive."""
 
-import asyncio
-import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from lattice_exchange.exchange.settlement.copy_files import TRANSFER_SUFFIX, CopyFiles, read_copy
+from lattice_exchange.exchange.settlement.confirmations import has_transfer
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
+from lattice_exchange.migrations.node_copies.copy_files import TRANSFER_SUFFIX, read_copy
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import Store, StoreError
-
-
-class TransferCopies:
-    """Writes each transfer's journal entry to `directory`, which also has the receipts."""
-
-    def __init__(self, directory: Path) -> None:
-        self._files = CopyFiles(directory, TRANSFER_SUFFIX)
-
-    async def save_transfer(self, entry: JournalEntry) -> None:
-        """Keep `entry`, or raise `OSError`."""
-        name = hashlib.sha256(build_outcome_key(entry).encode()).hexdigest()[:32]
-        await asyncio.to_thread(self._files.write_copy, name, entry, entry.timestamp)
 
 
 def read_transfer_copies(directory: Path) -> tuple[list[JournalEntry], list[str]]:
@@ -37,16 +23,9 @@ def read_transfer_copies(directory: Path) -> tuple[list[JournalEntry], list[str]
     return entries, problems
 
 
-async def has_transfer(store: Store, account_id: str, idempotency_key: str) -> bool:
-    """Return whether the ledger in `store` has moved an account's funds under that key."""
-    key = keys.build_transfer_outcome_key(account_id, idempotency_key)
-    outcome = await store.get_object(key, Outcome)
-    return outcome is not None and outcome.transfer is not None
-
-
 async def count_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> int:
     """Count the transfers that `store` lacks. Several of `entries` can be copies of one."""
-    return len(set(map(build_outcome_key, await find_lost_transfers(store, entries))))
+    return len(set(map(_build_outcome_key, await find_lost_transfers(store, entries))))
 
 
 async def find_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> list[JournalEntry]:
@@ -58,7 +37,7 @@ async def find_lost_transfers(store: Store, entries: Iterable[JournalEntry]) -> 
     ]
 
 
-def describe_transfer(entry: JournalEntry) -> str:
+def _describe_transfer(entry: JournalEntry) -> str:
     """Return how a message names the deposit or withdrawal of `entry`."""
     account_id, key = entry.postings[0].account_id, entry.reference
     return f"{entry.kind} {key!r} of {entry.amount_cents} cents for {account_id}"
@@ -72,7 +51,7 @@ async def import_transfers(store: Store, entries: Iterable[JournalEntry]) -> lis
     ledger, problems = Ledger(store), []
     for entry in await find_lost_transfers(store, entries):
         if cause := await _apply_transfer(ledger, entry):
-            problems.append(f"{describe_transfer(entry)} is not imported: {cause}")
+            problems.append(f"{_describe_transfer(entry)} is not imported: {cause}")
     return problems
 
 
@@ -92,6 +71,5 @@ async def _apply_transfer(ledger: Ledger, entry: JournalEntry) -> str | None:
     return None
 
 
-def build_outcome_key(entry: JournalEntry) -> str:
-    """Return the ledger's key of the outcome of a transfer."""
+def _build_outcome_key(entry: JournalEntry) -> str:
     return keys.build_transfer_outcome_key(entry.postings[0].account_id, entry.reference)
