@@ -11,6 +11,7 @@ from lattice_exchange.store.groups.collection import (
     EXPIRY_DELAY_SECONDS,
     TOMBSTONE_SECONDS,
     collect_groups,
+    erase_groups,
 )
 from lattice_exchange.store.groups.encryption import StorageKey
 from lattice_exchange.store.groups.group_store import GroupStore
@@ -49,6 +50,18 @@ async def put_referrer(store, key, name, purge_at):
         put = Put(key, msgspec.msgpack.encode(Referrer((group_id,))), purge_at)
         if await update.commit_changes([put]):
             return
+
+
+async def delete_referrer(groups, key, name):
+    """Undo `put_referrer`, and return whether that has erased the group of `name`."""
+    group_id = parse_group_id(name)
+    while True:
+        update = GroupUpdate(groups.store)
+        await update.read_documents(group_ids=[group_id])
+        update.remove_reference(group_id, key)
+        if await update.commit_changes(deletes=[key]):
+            await erase_groups(groups.store, groups.objects, [group_id])
+            return bool(update.list_ended_groups())
 
 
 async def collect_all_groups(groups, now):

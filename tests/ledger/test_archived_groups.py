@@ -13,13 +13,17 @@ from lattice_exchange.recovery import background_scrub
 from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.group_restore import GroupRestorer
 from lattice_exchange.recovery.restore_marker import require_finished_restore
-from lattice_exchange.store.groups.collection import erase_groups
 from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.groups.records import build_record_key, parse_group_id
-from lattice_exchange.store.groups.updates import GroupUpdate
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.archives import open_archiver, open_backup, open_objects, write_backup
-from testing.groups import STORAGE_KEY, collect_all_groups, publish_content, put_referrer
+from testing.groups import (
+    STORAGE_KEY,
+    collect_all_groups,
+    delete_referrer,
+    publish_content,
+    put_referrer,
+)
 from testing.waiting import wait_until
 from tests.ledger import test_archive
 from tests.ledger.test_archive import follow_store, record_deposits, write_config
@@ -56,11 +60,7 @@ async def add_group(groups, content, purge_at=None):
 
 
 async def delete_group(groups, name):
-    group_id, update = parse_group_id(name), GroupUpdate(groups.store)
-    await update.read_documents(group_ids=[group_id])
-    update.remove_reference(group_id, key := f"referrer/{group_id}")
-    assert await update.commit_changes(deletes=[key])
-    await erase_groups(groups.store, groups.objects, [group_id])
+    assert await delete_referrer(groups, f"referrer/{parse_group_id(name)}", name)
 
 
 def list_files(root, name):

@@ -11,7 +11,6 @@ Invariants:
 
 import asyncio
 from collections.abc import AsyncIterator, Iterator
-from contextlib import suppress
 
 import structlog
 
@@ -73,16 +72,21 @@ class GroupCopier:
 
         async def prepare_group(group: Group) -> None:
             if group.is_erased:
-                await self._archived.erase_key(group.group_id)
-                self._add_work(group.group_id, None)
+                await self._erase_group(group.group_id)
             elif group.status is GroupStatus.SOLD:
                 await self._copy_group(group, self._sold_slots)
             elif has_content(group):
                 self._add_work(group.group_id, group)
 
+        async def prepare_deletion(key: str) -> None:
+            if not await self._archived.is_erased(group_id := key.removeprefix(RECORD_PREFIX)):
+                await self._follow_tombstone(group_id)
+
         if capture.runs or any(key.startswith(RECORD_PREFIX) for key in capture.rows):
             groups = decode_groups(capture.iterate_documents(RECORD_PREFIX))
             await process_concurrently(prepare_group, iterate_in_thread(groups))
+            deleted_keys = capture.iterate_deleted_keys(RECORD_PREFIX)
+            await process_concurrently(prepare_deletion, iterate_in_thread(deleted_keys))
 
     async def compare_groups(self, snapshot: Snapshot) -> None:
         """Add the work that an earlier process left, or that a rare backup missed."""
@@ -94,15 +98,7 @@ class GroupCopier:
             elif has_content(group) and group.group_id not in key_ids:
                 self._add_work(group.group_id, group)
             unknown_ids.discard(group.group_id)
-
-        async def check_tombstone(group_id: str) -> None:
-            with suppress(ObjectNotFoundError, ObjectUnavailableError):
-                try:
-                    await self._objects.get_object(build_key_name(group_id))
-                except ObjectDeletedError:
-                    self._add_work(group_id, None)
-
-        await map_concurrently(check_tombstone, unknown_ids, CONCURRENT_REQUEST_COUNT)
+        await map_concurrently(self._follow_tombstone, unknown_ids, CONCURRENT_REQUEST_COUNT)
 
     async def process_backlog(self) -> None:
         """Copy and erase groups until none remain, or raise the first error afterwards."""
@@ -160,6 +156,19 @@ class GroupCopier:
             self._backlog[group_id] = group
         self._has_backlog.set()
 
+    async def _erase_group(self, group_id: str) -> None:
+        await self._archived.erase_key(group_id)
+        self._add_work(group_id, None)
+
+    async def _follow_tombstone(self, group_id: str) -> None:
+        """Erase a group that has no record, if the object store has erased it."""
+        try:
+            await self._objects.get_object(build_key_name(group_id))
+        except ObjectDeletedError:
+            await self._erase_group(group_id)
+        except (ObjectNotFoundError, ObjectUnavailableError):
+            pass
+
     async def _copy_group(self, group: Group, slots: asyncio.Semaphore) -> None:
         async def copy_object(name: str) -> None:
             async with slots:
@@ -177,8 +186,7 @@ class GroupCopier:
         try:
             await self._archived.put_object(name, await self._objects.get_object(name))
         except ObjectDeletedError:
-            await self._archived.erase_key(group_id := parse_group_id(name))
-            self._add_work(group_id, None)
+            await self._erase_group(parse_group_id(name))
         except (ObjectNotFoundError, ObjectDamagedError):
             return False
         return True

@@ -2,12 +2,13 @@
 
 Invariants:
     1. A group that any source or the object store has erased stays erased, and its record dies.
-    2. A group's key is written after its objects, so nodes treat an unfinished group as lost.
+    2. A group's key is written after its objects, and never for an incomplete unsold group. So
+       nodes treat an unfinished group as lost, and do not sell it.
     3. Only missing objects are written, so a repeated call resumes, also while nodes serve.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 
 from lattice_exchange.exchange.background import map_concurrently
@@ -53,20 +54,19 @@ class GroupRestorer:
         self._objects = objects
         self._sources = sources
         self._verifies_objects = verifies_objects
+        self._visited_ids: set[str] = set()
         self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
 
     async def restore_sold_groups(self) -> list[str]:
         """Apply the erasures, restore the sold groups, and describe each that remains lost."""
         await self._apply_erasures()
-        lost_groups = await self._restore_groups(GroupStatus.SOLD)
+        lost_groups = await self._restore_groups(lambda x: x.status is GroupStatus.SOLD)
         return sorted(describe_lost_group("every source", group) for group in lost_groups)
 
     async def restore_unsold_groups(self) -> int:
-        """Restore the other groups, and return how many their buyers must upload again.
-
-        An import or a node may have sold some of them since `restore_sold_groups`.
-        """
-        return len(await self._restore_groups(GroupStatus.LIVE, GroupStatus.SOLD))
+        """Restore the other groups, and return how many their buyers must upload again."""
+        # Nodes may have sold one of them since.
+        return len(await self._restore_groups(lambda x: x.group_id not in self._visited_ids))
 
     async def _apply_erasures(self) -> None:
         """End each group that a source has erased since the restored state."""
@@ -77,13 +77,16 @@ class GroupRestorer:
 
         await process_concurrently(check_group, iterate_groups(self._store))
 
-    async def _restore_groups(self, *statuses: GroupStatus) -> list[Group]:
-        """Restore the groups of `statuses`, and return those that remain incomplete."""
+    async def _restore_groups(self, is_selected: Callable[[Group], bool]) -> list[Group]:
+        """Restore the groups that are selected, and return those that remain incomplete."""
         lost_groups = []
 
         async def restore_group(group: Group) -> None:
+            if not is_selected(group):
+                return
+            self._visited_ids.add(group.group_id)
             try:
-                if group.status in statuses and not await self._restore_group(group):
+                if not await self._restore_group(group):
                     lost_groups.append(group)
             except ObjectDeletedError:
                 await retry_store_call(self._erase_group, group.group_id)
@@ -104,7 +107,8 @@ class GroupRestorer:
                     lost_names.append(name)
 
         await map_concurrently(restore_object, group.object_names, CONCURRENT_REQUEST_COUNT)
-        await restore_object(group.key_name)
+        if not lost_names or group.status is GroupStatus.SOLD:
+            await restore_object(group.key_name)
         return not lost_names
 
     async def _restore_object(self, name: str, *, is_listed: bool) -> bool:

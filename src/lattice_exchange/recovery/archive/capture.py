@@ -104,6 +104,14 @@ class StoreCapture:
         rows = merge_rows(self._backend, self.runs, self.rows.values(), prefix)
         return load_documents(self._backend, select_rows(rows, prefix))
 
+    def iterate_deleted_keys(self, prefix: str) -> Iterator[str]:
+        """Yield the keys under `prefix` that were deleted. It blocks."""
+        for row in merge_rows(self._backend, self.runs, self.rows.values(), prefix):
+            if not row.key.startswith(prefix):
+                return
+            if row.value is None:
+                yield row.key
+
     async def _retry_read_changes(self, position: str) -> ChangeBatch:
         return await retry_store_call(self._store.read_changes, position)
 
