@@ -27,9 +27,6 @@ _MAX_COUNTED_POLL_SECONDS = 0.25
 # An election or a pause delays fewer consecutive polls, so this many show that the store is slow.
 _SLOW_POLL_COUNT = 3
 _MAX_LAG_SECONDS = 5.0
-# Without a backlog, the lag reaches the archiver's heartbeat interval of 1 s.
-_MIN_BACKLOG_LAG_SECONDS = 1.3
-_BACKLOG_POLL_SECONDS = 0.1
 
 _logger = structlog.get_logger()
 
@@ -143,23 +140,6 @@ class ArchiveMonitor:
         return await self._wait_until(
             lambda: self._progress is not None and self._progress.complete_at >= now
         )
-
-    async def wait_for_capacity(self) -> None:
-        """Delay a large write while the archiver has a backlog, because payments wait behind it.
-
-        It waits only for the backlog that precedes this call, because the lag of a slow bucket
-        never falls. The lag of a stopped archiver exceeds `_MAX_LAG_SECONDS`, which ends the wait.
-        """
-        start_time = time.monotonic()
-
-        def has_backlog() -> bool:
-            min_lag_seconds = _MIN_BACKLOG_LAG_SECONDS + time.monotonic() - start_time
-            return min_lag_seconds < (self.measure_lag() or 0.0) <= _MAX_LAG_SECONDS
-
-        while self.is_required and has_backlog():
-            await self._shared_refresh()
-            if has_backlog():
-                await asyncio.sleep(_BACKLOG_POLL_SECONDS)
 
     async def close(self) -> None:
         """Cancel the pending reads."""

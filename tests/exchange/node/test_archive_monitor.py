@@ -3,7 +3,7 @@
 import asyncio
 import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 from prometheus_client import CollectorRegistry
@@ -16,7 +16,6 @@ from lattice_exchange.store.archive_markers import PROGRESS_KEY, ArchiveProgress
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.stores import anyio_backend
-from testing.waiting import await_with_timeout
 
 __all__ = ["anyio_backend"]
 
@@ -45,23 +44,6 @@ async def test_wait_ends_once_the_archive_has_the_entry(store):
     await publish_progress(store, 7)
 
     assert await wait
-
-
-@pytest.mark.parametrize("later_time", [99.0, 110.0], ids=["caught_up", "stopped"])
-async def test_large_write_waits_only_for_a_running_archiver_with_a_backlog(
-    store, monkeypatch, later_time
-):
-    monkeypatch.setattr(store, "read_time", clock := Mock(return_value=100.0))
-    monitor = ArchiveMonitor(store, 5.0, CollectorRegistry())
-    await monitor.wait_for_capacity()
-    await publish_progress(store, 6, age_seconds=2.0)
-    await monitor.refresh_progress()
-
-    wait = asyncio.create_task(monitor.wait_for_capacity())
-    assert not (await asyncio.wait([wait], timeout=0.2))[0]
-    clock.return_value = later_time
-
-    await wait
 
 
 async def test_stalled_archiver_is_reported_and_stops_no_payment(store):
@@ -138,15 +120,3 @@ async def test_unarchived_entry_is_not_confirmed_while_the_store_is_silent():
         await monitor.wait_for_entry(1)
 
     assert failure.value.code is ErrorCode.OUTCOME_UNKNOWN
-
-
-async def test_large_write_proceeds_beside_a_constant_lag(store, monkeypatch):
-    """A slow bucket has no backlog, but its archiver's heartbeat is always late."""
-    monkeypatch.setattr(store, "read_time", Mock(return_value=100.0))
-    monitor = ArchiveMonitor(store, 5.0, CollectorRegistry())
-    await publish_progress(store, 6, age_seconds=1.5)
-    await monitor.refresh_progress()
-
-    await await_with_timeout(monitor.wait_for_capacity())
-
-    assert monitor.measure_lag() == 1.5
