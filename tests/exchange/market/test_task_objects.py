@@ -219,6 +219,20 @@ async def test_upload_replaces_the_lost_objects_of_a_sold_task(market, pattern, 
 
 
 @run_with_market()
+async def test_task_whose_objects_a_restore_has_not_copied_is_not_sold(market):
+    task, _ = await upload_task(market.nodes[0], build_request())
+    list_object_files(market, "keys/*")[0].unlink()
+    await restart_node(market, is_disk_lost=False)
+    seller = await market.add_seller(node_index=1)
+    await seller.enroll_table()
+    await market.wait_for_reason(seller, None, [1])
+
+    payment = await market.pay_quote([seller], node_index=1, task_id=task.task_id)
+
+    assert payment.void_reason == "task_lost"
+
+
+@run_with_market()
 async def test_chunk_list_of_a_task_above_the_limit_is_refused(market):
     await market.start_node(max_task_bytes=4 * UPLOAD_CHUNK_BYTES)
     tasks, hashes = market.nodes[1].tasks, [f"{index:064x}" for index in range(7)]

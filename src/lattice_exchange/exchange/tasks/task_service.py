@@ -28,7 +28,7 @@ from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store.groups.group_store import GroupStore
+from lattice_exchange.store.groups.group_store import LOSS_ERRORS, GroupStore
 
 __all__ = ["CachedTask", "TaskService"]
 
@@ -98,10 +98,17 @@ class TaskService:
                 await self.get_task(buyer_id, task_id)  # It may have been created again.
 
     async def is_task_lost(self, buyer_id: str, task_id: str) -> bool:
-        """Return whether the task, or one of its groups, is gone."""
+        """Return whether the task, or one of its groups, is gone.
+
+        A restore writes the key of a group last, so a group without one lacks objects.
+        """
         if (stored := await self.task_store.find_task(buyer_id, task_id)) is None:
             return True
         groups = await self.groups.get_groups(stored.group_ids)
+        try:
+            await asyncio.gather(*map(self.groups.get_key, groups))
+        except LOSS_ERRORS:
+            return True
         return not groups or len(groups) < len(stored.group_ids)
 
     async def get_request(self, task: Task) -> bytes:
@@ -120,6 +127,8 @@ class TaskService:
 
     async def retain_task(self, buyer_id: str, task_id: str) -> None:
         """Keep the task permanently. Call it before a payment for one of its quotes settles."""
+        if await self.is_task_lost(buyer_id, task_id):
+            raise build_not_found_error(buyer_id, task_id)
         await self.task_store.retain_task(buyer_id, task_id)
 
     async def load_task(self, buyer_id: str, task_id: str) -> CachedTask:
