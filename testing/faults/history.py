@@ -37,6 +37,7 @@ CallKind = Literal[
     "get_account",
     "request_quote",
     "get_quote",
+    "delete_task",
     "pay",
     "get_payment",
     "get_delivery",
@@ -76,8 +77,8 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
         party_id: The buyer that called, or the party that an operator's call names.
         outcome: A `refusal` changed nothing. An `unknown` call may take effect at any later time.
         code: The error code of a call that did not succeed.
-        subject: The ID of the quote, payment or job in the request, the status to set, or the
-            seller's command.
+        subject: The ID of the quote, payment, job or task in the request, the status to set, or
+            the seller's command.
         value: The commitment ID after a reissue, the SHA-256 digest of a model, or the ID of a
             signing key that was activated or revoked.
         key_name: The named key that paid, or that the call created, revoked or tried.
@@ -112,6 +113,7 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
     unavailable_message: str | None = None
     key_name: str | None = None
     provenance: SignedDocument | None = None
+    deletion: SignedDocument | None = None
     event_page: EventPage | None = None
 
     def format_summary(self) -> str:

@@ -148,6 +148,14 @@ class Recorder:
         )
         return call
 
+    async def delete_task(self, buyer_id: str, task_id: str) -> Call:
+        """Delete a task."""
+        call = Call(kind="delete_task", party_id=buyer_id, subject=task_id)
+        call.deletion = await self.send_request(
+            call, self.api_keys[buyer_id], api_routes.DELETE_TASK, task_id=task_id
+        )
+        return call
+
     async def submit_job(self, buyer_id: str, request: QuoteRequest, key: str) -> Call:
         """Submit a request for a quote as a valuation job."""
         call = Call(

@@ -7,7 +7,13 @@ from lattice_exchange.protocol.api_access import ApiKey
 from lattice_exchange.protocol.api_events import Event, EventPage
 from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, SellerStatus
 from lattice_exchange.protocol.api_payments import AuditedSeller, Provenance
-from lattice_exchange.protocol.api_quotes import OmittedSeller, QuoteLine, Task
+from lattice_exchange.protocol.api_quotes import (
+    DeletionReceipt,
+    OmittedSeller,
+    QuoteLine,
+    QuoteRequest,
+    Task,
+)
 from lattice_exchange.protocol.key_ring import KeyRevocation, KeyRing
 from lattice_exchange.protocol.specs import ModelSpec
 from testing.faults.checker import check_history
@@ -292,3 +298,40 @@ def test_restore_may_lose_only_a_recent_hold(start, status, expected):
     call = build_call("get_payment", start, subject="p3", payment=payment)
 
     assert ("durability" in list_broken_promises([call], faults=[RESTORE])) == expected
+
+
+def build_deletion_call(start, task_id="task", deleted_at=1.0):
+    receipt = SIGNER.sign_document(DeletionReceipt("b", task_id, deleted_at))
+    return build_call("delete_task", start, subject="task", deletion=receipt)
+
+
+REFUSED_QUOTE_CALL = build_call(
+    "request_quote", 92, code="not_found", quote_request=QuoteRequest("task", ["s"])
+)
+
+
+@pytest.mark.parametrize(
+    ("calls", "expected"),
+    [
+        ([build_deletion_call(90), build_deletion_call(95), REFUSED_QUOTE_CALL], set()),
+        ([build_call("delete_task", 25, subject="task", code="task_in_use")], set()),
+        ([build_call("delete_task", 15, subject="task", code="task_in_use")], {"deletion"}),
+        ([build_deletion_call(95), REFUSED_QUOTE_CALL], {"refusal"}),
+        ([build_deletion_call(90), build_quote_call(92, "q4")], {"deletion"}),
+        ([build_deletion_call(90), build_deletion_call(95, deleted_at=2.0)], {"deletion"}),
+        ([build_deletion_call(90, task_id="other")], {"deletion"}),
+        ([build_call("delete_task", 90, subject="task")], {"deletion"}),
+    ],
+)
+def test_deleted_task_has_one_receipt_and_no_later_quote(calls, expected):
+    assert list_broken_promises(calls) == expected
+
+
+def test_payment_follows_no_deletion_and_is_voided_for_no_other_loss():
+    history = build_history()
+    history.calls.append(build_deletion_call(17))
+    assert "p1 has bought a deleted task" in [x.message for x in check_history(history)]
+
+    history = build_history()
+    history.payments[1] = replace(history.payments[1], void_reason="task_lost")
+    assert "deletion" in list_broken_promises(history=history)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from lattice_exchange.protocol.api_quotes import Quote
+from testing.faults.checker.deletions import find_deletion_times, is_refused_for_deletion
 from testing.faults.checker.payments import FINAL_REFUSAL_CODES
 from testing.faults.checker.violations import Violation
 from testing.faults.history import NOT_SENT, Call, History
@@ -11,7 +12,7 @@ from testing.faults.history import NOT_SENT, Call, History
 # Bounds the difference between the client's clock and that of a host that records a fault.
 CLOCK_MARGIN_SECONDS = 0.25
 BUYER_CALL_KINDS = (
-    *("request_quote", "get_quote", "submit_job", "get_job"),
+    *("request_quote", "get_quote", "submit_job", "get_job", "delete_task"),
     *("pay", "get_delivery", "get_model", "use_key"),
     *("get_provenance", "use_named_key", "create_named_key", "revoke_named_key"),
 )
@@ -29,6 +30,7 @@ EXPECTED_CODES = {
     "pay": (*FINAL_REFUSAL_CODES, "idempotency_conflict"),
     "deposit": ("idempotency_conflict",),
     "withdrawal": ("insufficient_funds", "idempotency_conflict"),
+    "delete_task": ("task_in_use",),
     "get_model": ("not_found",),
     "get_provenance": ("not_found",),
     "access_foreign": ("not_found",),
@@ -68,8 +70,9 @@ def check_isolation(history: History) -> Iterator[Violation]:
 
 def check_refusal_codes(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
     """A valid request fails only with a documented code, and a quote does not expire early."""
+    deletion_times = find_deletion_times(history)
     for call in history.calls:
-        if not _has_expected_code(call):
+        if not (_has_expected_code(call) or is_refused_for_deletion(call, quotes, deletion_times)):
             yield Violation("refusal", f"{call.format_summary()} is not a documented outcome")
         if call.code == "quote_expired" and call.end < quotes[call.subject].expires_at:
             yield Violation("refusal", f"{call.format_summary()} before the quote's expires_at")

@@ -11,6 +11,7 @@ Promise = Literal[
     "receipt",
     "commitment",
     "delivery",
+    "deletion",
     "refund",
     "credit",
     "withdrawal",

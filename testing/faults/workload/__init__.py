@@ -14,6 +14,7 @@ from testing.faults.workload.context import (
     TrafficContext,
     WorkloadOptions,
 )
+from testing.faults.workload.deletions import DeletionTraffic
 from testing.faults.workload.final_state import read_final_state
 from testing.faults.workload.operator import OperatorTraffic
 
@@ -26,6 +27,7 @@ class Workload:
     def __init__(self, cluster: LocalCluster, options: WorkloadOptions, history_file: Path) -> None:
         self.context = TrafficContext(cluster, options, history_file)
         self._buyers = BuyerTraffic(self.context)
+        self._deletions = DeletionTraffic(self.context)
         self._operator = OperatorTraffic(self.context)
         self.calls = self.context.history.calls
 
@@ -44,7 +46,11 @@ class Workload:
 
     def list_loops(self) -> list[Coroutine]:
         """Return the coroutines that send the buyers' and the operator's traffic."""
-        return [*self._buyers.list_loops(), *self._operator.list_loops()]
+        return [
+            *self._buyers.list_loops(),
+            *self._operator.list_loops(),
+            self._deletions.replace_tasks(),
+        ]
 
     @asynccontextmanager
     async def generate_load(self, loops: Sequence[Coroutine] | None = None) -> AsyncIterator[None]:

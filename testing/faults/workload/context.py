@@ -46,6 +46,7 @@ class WorkloadOptions:
     download_share: float = 0.15
     reissue_interval_seconds: float = 5.0
     suspension_interval_seconds: float = 5.0
+    deletion_interval_seconds: float = 2.0
     pause_interval_seconds: float = 90.0
     removal_interval_seconds: float = 130.0
     request_timeout_seconds: float = 6.0
