@@ -54,4 +54,5 @@ def assert_promises_hold(directory, steps_by_kind, **options):
         payment.status == "settled" and sum(line.amount_cents > 0 for line in payment.lines) > 1
         for payment in history.payments
     )
+    assert history.list_calls("delete_task", outcome="success")
     assert any(call.outcome == "unknown" for call in history.calls)
