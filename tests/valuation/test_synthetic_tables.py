@@ -99,7 +99,7 @@ def test_compiled_loss_gradient_and_hessian_equal_their_definitions(pooled_table
     expected_hessian = np.diag(predicted.sum(axis=0)) - predicted.T @ np.exp(log_probabilities)
     assert loss == pytest.approx(expected_loss, rel=1e-4)
     np.testing.assert_allclose(gradient, expected_gradient, atol=1e-4)
-    np.testing.assert_allclose(hessian, expected_hessian, atol=1e-4)
+    np.testing.assert_allclose(hessian, np.diag(expected_hessian), atol=1e-4)
 
 
 def test_site_density_is_that_of_the_most_likely_listed_class():

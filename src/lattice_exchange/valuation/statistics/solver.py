@@ -1,4 +1,4 @@
-"""L-BFGS for logistic regression from a Kronecker-factored Hessian, in 5 to 20 gradients."""
+"""L-BFGS for logistic regression, and a step from a Kronecker-factored initial Hessian."""
 
 import inspect
 from collections.abc import Callable
@@ -49,27 +49,28 @@ def minimize_objective(
     compute_objective: Callable[..., tuple[float, FloatArray, FloatArray]],
     arguments: tuple[object, ...],
     initial_weights: FloatArray,
-    preconditioner: Preconditioner,
+    compute_step: Callable[..., FloatArray],
+    preconditioner: tuple[FloatArray, ...],
     loss_tolerance: float,
 ) -> tuple[FloatArray, FloatArray]:
     """Run L-BFGS from `initial_weights`, keeping the mean over the classes at zero.
 
     Args:
         compute_objective: From the weights and `arguments` to the loss, its gradient, and its
-            Hessian in the logits. Arrays are contiguous float32.
+            curvature in the logits. Arrays are contiguous float32.
+        compute_step: Takes the gradient, the history, that curvature and `preconditioner`.
         loss_tolerance: Stop when the next step promises a smaller decrease.
 
     Returns:
         The last weights that were evaluated, and that next step, or zeros.
     """
-    feature_values, feature_vectors, damping = preconditioner
     weights = initial_weights.copy()
     center_classes(weights)
     loss, gradient, hessian = compute_objective(weights, *arguments)
     history, pair_count = np.empty((_MAX_ITERATION_COUNT, 2, weights.size), np.float32), 0
     for _ in range(_MAX_ITERATION_COUNT):
         pairs = history[max(pair_count - _HISTORY_LENGTH, 0) : pair_count]
-        step = _compute_step(gradient, pairs, hessian, feature_values, feature_vectors, damping)
+        step = compute_step(gradient, pairs, hessian, *preconditioner)
         slope = compute_inner_product(step.ravel(), gradient.ravel())
         if not slope < -2 * loss_tolerance:
             return weights, step if slope < 0 else np.zeros_like(step)
@@ -97,6 +98,32 @@ minimize_python_objective = inspect.unwrap(minimize_objective)
 
 
 @compile_helper
+def start_recursion(gradient: FloatArray, history: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Run the first of two loops (Nocedal, 1980) on the (step, gradient change) pairs of `history`.
+
+    Returns:
+        The flat direction to precondition, and each pair's coefficient and curvature.
+    """
+    direction, factors = -gradient.ravel(), np.empty((len(history), 2), np.float32)
+    for index in range(len(history) - 1, -1, -1):
+        curvature = compute_inner_product(history[index, 0], history[index, 1])
+        coefficient = compute_inner_product(history[index, 0], direction) / curvature
+        add_multiple(-coefficient, history[index, 1], direction)
+        factors[index, 0], factors[index, 1] = coefficient, curvature
+    return direction, factors
+
+
+@compile_helper
+def finish_recursion(step: FloatArray, history: FloatArray, factors: FloatArray) -> FloatArray:
+    """Run the second loop on the preconditioned direction `step`, and return it."""
+    for index in range(len(history)):
+        overlap = compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
+        add_multiple(factors[index, 0] - overlap, history[index, 0], step.ravel())
+    center_classes(step)
+    return step
+
+
+@compile_helper
 def _rotate_weights(
     weights: FloatArray, class_rotation: FloatArray, feature_vectors: FloatArray
 ) -> FloatArray:
@@ -108,7 +135,7 @@ def _rotate_weights(
 
 
 @compile_kernel
-def _compute_step(
+def compute_kronecker_step(
     gradient: Matrix,
     history: Matrices,
     class_hessian: Matrix,
@@ -116,17 +143,12 @@ def _compute_step(
     feature_vectors: Matrix,
     damping: Vector,
 ) -> FloatArray:
-    """Run the two-loop recursion (Nocedal, 1980) on the (step, gradient change) pairs of `history`.
+    """Return the step of L-BFGS for a `Preconditioner`.
 
     The initial Hessian is (class Hessian) x (second moment) + (identity) x (penalty). It is
     diagonal in the class Hessian's eigenvectors and the generalized eigenvectors of the others.
     """
-    direction, factors = -gradient.ravel(), np.empty((len(history), 2), np.float32)
-    for index in range(len(history) - 1, -1, -1):
-        curvature = compute_inner_product(history[index, 0], history[index, 1])
-        coefficient = compute_inner_product(history[index, 0], direction) / curvature
-        add_multiple(-coefficient, history[index, 1], direction)
-        factors[index, 0], factors[index, 1] = coefficient, curvature
+    direction, factors = start_recursion(gradient, history)
     class_values, eigenvectors = np.linalg.eigh(class_hessian + np.diag(damping))
     rotation, scales = np.ascontiguousarray(eigenvectors.T), np.empty_like(gradient)
     for label, class_value in enumerate(class_values):
@@ -141,8 +163,4 @@ def _compute_step(
     combined, step = np.zeros_like(gradient), np.zeros_like(gradient)
     add_combinations(rotation.T.copy(), rotated.reshape(step.shape), combined)
     add_inner_products(combined, feature_vectors, step)
-    for index in range(len(history)):
-        overlap = compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
-        add_multiple(factors[index, 0] - overlap, history[index, 0], step.ravel())
-    center_classes(step)
-    return step
+    return finish_recursion(step, history, factors)

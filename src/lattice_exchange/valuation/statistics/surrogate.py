@@ -20,7 +20,11 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.statistics.moments import ClassMoments
-from lattice_exchange.valuation.statistics.solver import Preconditioner, minimize_python_objective
+from lattice_exchange.valuation.statistics.solver import (
+    Preconditioner,
+    compute_kronecker_step,
+    minimize_python_objective,
+)
 
 _POINTS_PER_CLASS = 16
 _MIN_POINT_COUNT = 192
@@ -128,7 +132,12 @@ def train_surrogate(
     damping = _DAMPING * (moments.counts + row_counts + 1) / total_count
     preconditioner = Preconditioner(*map(pack_floats, (*eigenbasis, damping)))
     weights: FloatArray = minimize_python_objective(
-        compute_objective, (), pack_floats(initial_weights), preconditioner, _LOSS_TOLERANCE
+        compute_objective,
+        (),
+        pack_floats(initial_weights),
+        compute_kronecker_step,
+        preconditioner,
+        _LOSS_TOLERANCE,
     )[0]
     return weights
 

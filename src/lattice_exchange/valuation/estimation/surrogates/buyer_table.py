@@ -24,6 +24,8 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _MAX_ROW_COUNT = 16_384
 _MIN_SAMPLE_SIZE, _SAMPLE_ROWS_PER_CLASS = 2_048, 64
+# With class weights no linear term corrects the sample, so it is larger.
+_MIN_WEIGHTED_SIZE, _WEIGHTED_ROWS_PER_CLASS = 6_144, 96
 # Sellers move the boundaries, so rows are sampled by their curvature under a softer model.
 _TEMPERATURE, _MIN_CURVATURE = 2.0, 0.05
 _RATE_ITERATION_COUNT = 20
@@ -43,24 +45,30 @@ class BuyerTable(NamedTuple):
 def build_buyer_table(task: PreparedTask, initial_weights: FloatArray) -> BuyerTable:
     """Return a table with about the loss of `task.train`. See `fit_table` for `initial_weights`."""
     inputs, labels = task.train.inputs[:, :-1], task.train.labels
-    if (row_count := len(labels)) > _MAX_ROW_COUNT:
-        ranks = np.linspace(0, row_count - 1, _MAX_ROW_COUNT).astype(int)
-        indices = np.argsort(labels, kind="stable")[ranks]
+    row_count, is_weighted = len(labels), task.model.class_weight is not None
+    max_count = _MAX_ROW_COUNT
+    if is_weighted:
+        max_count = min(
+            max(_MIN_WEIGHTED_SIZE, _WEIGHTED_ROWS_PER_CLASS * task.class_count), max_count
+        )
+    row_weights = np.ones(row_count, np.float32)
+    if row_count > max_count:
+        indices, row_weights = _sample_uncertain_rows(task, initial_weights, max_count)
         inputs, labels = inputs[indices], labels[indices]
     inputs, masses = clip_inputs(inputs), np.eye(task.class_count, dtype=np.float32)[:, labels]
-    rows, zeros = QuantizedTable.from_rows(inputs, labels, masses), np.zeros_like(initial_weights)
+    rows = QuantizedTable.from_rows(inputs, labels, masses * row_weights)
+    zeros = np.zeros_like(initial_weights)
     sample_size = max(_MIN_SAMPLE_SIZE, _SAMPLE_ROWS_PER_CLASS * task.class_count)
     # Class weights differ between mixes, and the linear term would differ with them.
-    if len(labels) <= sample_size or task.model.class_weight is not None:
+    if len(labels) <= sample_size or is_weighted:
         return BuyerTable(rows, zeros)
     table, penalty = PooledTable.from_source(rows, task.class_count), task.train.penalty / row_count
     shares = pack_floats((task.train_class_counts + 1) / row_count)
-    weights = fit_table(
-        table, initial_weights.copy(), shares, zeros, penalty, rows.second_moment.copy()
-    )
+    weights = fit_table(table, initial_weights.copy(), shares, zeros, penalty, rows.second_moment)
     logits = weights[:, :-1] @ inputs.T + weights[:, -1:]
-    indices, row_weights = _sample_rows(logits, labels, sample_size)
-    soft_masses = compute_probabilities(logits[:, indices])[0] * row_weights
+    curvatures = 1 - np.sum(compute_probabilities(logits / _TEMPERATURE)[0] ** 2, axis=0)
+    indices, counts = _sample_rows(row_weights * (curvatures + _MIN_CURVATURE), labels, sample_size)
+    soft_masses = compute_probabilities(logits[:, indices])[0] * (counts * row_weights[indices])
     sample = QuantizedTable.from_rows(inputs[indices], labels[indices], soft_masses)
     step = get_quantization_step(inputs.shape[1])
     gradient, sample_gradient = (
@@ -70,11 +78,25 @@ def build_buyer_table(task: PreparedTask, initial_weights: FloatArray) -> BuyerT
     return BuyerTable(sample, row_count * (gradient - sample_gradient))
 
 
-def _sample_rows(logits: FloatArray, labels: IntArray, size: int) -> tuple[IntArray, FloatArray]:
+def _sample_uncertain_rows(
+    task: PreparedTask, weights: FloatArray, size: int
+) -> tuple[IntArray, FloatArray]:
+    """Apply `_sample_rows` to rare classes, and to the rows that the model `weights` gets wrong."""
+    labels, class_counts = task.train.labels, task.train_class_counts
+    probabilities = compute_probabilities(weights @ task.train.inputs.T / _TEMPERATURE)[0]
+    errors = 1 + _MIN_CURVATURE - probabilities[labels, np.arange(len(labels))]
+    exponent = 0.5 if task.model.class_weight is None else 1.0
+    indices, counts = _sample_rows(errors / class_counts[labels] ** exponent, labels, size)
+    totals = np.bincount(labels[indices], counts)[labels[indices]]
+    return indices, pack_floats(counts * class_counts[labels[indices]] / totals)
+
+
+def _sample_rows(
+    importances: FloatArray, labels: IntArray, size: int
+) -> tuple[IntArray, FloatArray]:
     """Return at most `size` distinct row indices, and the number of rows that each stands for."""
-    curvatures = 1 - np.sum(compute_probabilities(logits / _TEMPERATURE)[0] ** 2, axis=0)
-    order = np.lexsort((curvatures, labels))
-    rates = curvatures[order].astype(float) + _MIN_CURVATURE
+    order = np.lexsort((importances, labels))
+    rates = importances[order].astype(float)
     for _ in range(_RATE_ITERATION_COUNT):
         rates = np.minimum(rates * size / rates.sum(), 1)
     ranks, counts = np.unique(sample_systematically(rates, size), return_counts=True)

@@ -24,7 +24,12 @@ from lattice_exchange.models.compilation import (
     build_array_type,
     compile_kernel,
 )
-from lattice_exchange.models.kernels import add_combinations, add_multiple, normalize_logits
+from lattice_exchange.models.kernels import (
+    add_combinations,
+    add_multiple,
+    compute_sum,
+    normalize_logits,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable
@@ -153,19 +158,19 @@ def compute_penalized_loss(
     masses: Matrices,
     step: Scalar,
 ) -> tuple[float, FloatArray, FloatArray]:
-    """Return the loss on a table, its gradient, and its Hessian in the logits.
+    """Return the loss on a table, its gradient, and the diagonal of its Hessian in the logits.
 
     Args:
         linear_term: Its inner product with `weights` is added to the loss.
         step: The result of `get_quantization_step`.
     """
     class_count, padded_count, layer = len(weights), masses.shape[1], pad_layer(weights.T, step)
-    # `values` holds a block's logits, then its predicted masses, then its errors.
+    # `values` holds a block's logits, and then its errors.
     values = allocate_buffer(padded_count, BLOCK_ROW_COUNT)
     probabilities = allocate_buffer(padded_count, BLOCK_ROW_COUNT)
     row_masses = allocate_buffer(1, BLOCK_ROW_COUNT)[0]
     products = np.zeros((padded_count, inputs.shape[1]), float32)
-    overlaps, gradient = np.zeros((padded_count, padded_count), float32), np.zeros_like(weights)
+    curvatures, gradient = np.zeros(class_count, float32), np.zeros_like(weights)
     add_combinations(weights, penalty, gradient)
     loss = float(np.sum(gradient * weights)) / 2 + float(np.sum(linear_term * weights))
     add_multiple(1, linear_term.ravel(), gradient.ravel())
@@ -181,19 +186,30 @@ def compute_penalized_loss(
                 row_masses[row] += targets[label, row]
             loss += float(class_loss)
         for label in range(class_count):
+            error = curvature = float32(0)
             for row in range(BLOCK_ROW_COUNT):
-                values[label, row] = probabilities[label, row] * row_masses[row]
-        add_block_products(values, probabilities, overlaps)
-        for label in range(class_count):
-            error = float32(0)
-            for row in range(BLOCK_ROW_COUNT):
-                values[label, row] -= targets[label, row]
+                predicted = probabilities[label, row] * row_masses[row]
+                curvature += predicted * (float32(1) - probabilities[label, row])
+                values[label, row] = predicted - targets[label, row]
                 error += values[label, row]
             gradient[label, -1] += error
+            curvatures[label] += curvature
         add_block_products(values, inputs[index], products)
-    hessian = -overlaps[:class_count, :class_count]
     for label in range(class_count):
-        hessian[label, label] += overlaps[label, :class_count].sum()
         for column in range(weights.shape[1] - 1):
             gradient[label, column] += step * products[label, column]
-    return loss, gradient, hessian
+    return loss, gradient, curvatures
+
+
+@compile_kernel
+def compute_class_means(inputs: InputBlocks, masses: Matrices, step: Scalar) -> FloatArray:
+    """Return the mean input under each padded class's masses, or zeros if it has none."""
+    means = np.zeros((masses.shape[1], inputs.shape[1]), float32)
+    totals = np.full(len(means), float32(1e-20))
+    for index in range(len(inputs)):
+        add_block_products(masses[index], inputs[index], means)
+        for label in range(len(means)):
+            totals[label] += compute_sum(masses[index, label])
+    for label in range(len(means)):
+        means[label] *= step / totals[label]
+    return means
