@@ -21,7 +21,7 @@ from calibration.parallel import map_in_parallel
 from calibration.purchases import PurchaseSimulation
 from calibration.simulate import MarketSimulation
 from lattice_exchange.simulation.generation import MarketSpec
-from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.estimator import PriceLimit
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, compute_priced_gain
 from lattice_exchange.valuation.types import Tariff
@@ -69,7 +69,7 @@ class Case(NamedTuple):
 
     group: str
     margin: float
-    estimate: Estimate | None
+    estimate: PriceLimit | None
     earned_gain: float
 
     def compute_priced_gain(self, cap_share: float) -> float:
@@ -103,10 +103,12 @@ def evaluate_cap(cap_share: float, cheats: Iterable[Case], honest: Iterable[Case
 
 def _price_seller(
     valuator: Valuator, market: Market, seller_id: str
-) -> tuple[float, Estimate | None]:
+) -> tuple[float, PriceLimit | None]:
     builder = OfferBuilder(valuator.session, market, Tariff())
-    offer = builder.build_offer(builder.compute_shares([market.profiles[seller_id]]))
-    return (0.0, None) if offer is None else (offer.margin, offer.entry.estimate)
+    profiles = [market.profiles[seller_id]]
+    if (offer := builder.build_offer(builder.compute_shares(profiles))) is None:
+        return 0.0, None
+    return offer.margin, valuator.session.get_price_limit(profiles)
 
 
 def list_honest_cases(simulation: MarketSimulation) -> list[Case]:

@@ -357,7 +357,8 @@ def test_naming_a_seller_that_harms_pooled_training_does_not_lower_the_cap(marke
     alone = builder.build_offer({"good": 1.0})
     padded = builder.build_offer({"good": 1.0, "shifted": 1.0})
 
-    assert offers.compute_priced_gain(padded.margin, padded.entry.estimate) < alone.priced_gain - 1
+    limit = builder.session.get_price_limit(builder.get_profiles(["good", "shifted"]))
+    assert offers.compute_priced_gain(padded.margin, limit) < alone.priced_gain - 1
     assert padded.priced_gain > alone.priced_gain - 0.5
 
 

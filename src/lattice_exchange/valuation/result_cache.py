@@ -3,6 +3,7 @@
 import pickle
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Protocol, TypeVar, cast
 
 from cachetools import LRUCache
@@ -63,6 +64,24 @@ class LocalResultCache:
     def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
         """Implement `ResultCache`."""
         return self.get_or_compute(key, compute)
+
+
+@dataclass(frozen=True)
+class PrefixedCache:
+    """The entries of `cache` whose keys start with `prefix`."""
+
+    cache: ResultCache
+    prefix: str
+
+    def get_or_compute(
+        self, key: CacheKey, compute: Callable[[], ValueT], *, is_retained: bool = False
+    ) -> ValueT:
+        """Implement `ResultCache`."""
+        return self.cache.get_or_compute((self.prefix, key), compute, is_retained=is_retained)
+
+    def get_local_value(self, key: CacheKey, compute: Callable[[], SizedValueT]) -> SizedValueT:
+        """Implement `ResultCache`."""
+        return self.cache.get_local_value((self.prefix, key), compute)
 
 
 def _measure_pickle_bytes(value: object) -> int:

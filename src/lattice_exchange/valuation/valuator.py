@@ -88,8 +88,7 @@ class Valuator:
     def prepare_sellers(self, market: Market, seller_ids: Sequence[str]) -> None:
         """Cache the fusion's terms and the teacher's predictions of each of `seller_ids`."""
         for profile in _get_profiles(market, seller_ids):
-            self.session.fusion.get_terms(profile)
-            self.session.get_teacher_gain(profile)
+            self.session.evaluate_seller(profile)
 
     def compute_distances(self, market: Market, seller_ids: Sequence[str]) -> list[float]:
         """Return each seller's distance to the validation set, rounded for release."""
@@ -104,7 +103,7 @@ class Valuator:
         reasons = builder.find_ineligible_sellers(request.seller_ids)
         eligible = [profile for profile in profiles if profile.seller_id not in reasons]
         shares = builder.compute_shares(eligible)
-        offer = builder.build_offer(shares, is_final=True)
+        offer = builder.build_offer(shares)
         valuation = self._describe_offer(builder, offer)
         if offer and is_final:
             valuation = self._add_delivery(valuation, offer)
@@ -139,7 +138,7 @@ class Valuator:
         """Value the mix of `result`, and account for the other sellers of `request`."""
         market, reasons = builder.market, builder.find_ineligible_sellers(request.seller_ids)
         bias = result.selection_bias
-        offer = builder.build_offer(result.shares, is_final=True)
+        offer = builder.build_offer(result.shares)
         valuation = self._describe_offer(builder, offer, bias)
         if offer:
             valuation = self._add_delivery(valuation, offer, bias)
@@ -164,7 +163,8 @@ class Valuator:
         )
         if offer is None:
             return valuation
-        estimate = offer.entry.estimate
+        profiles = builder.get_profiles(line.seller_id for line in offer.lines)
+        estimate = self.session.estimate_mix(profiles, is_final=True).estimate
         return replace(
             valuation,
             selection_bias=selection_bias,

@@ -8,6 +8,7 @@ import pytest
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.estimator import PriceLimit
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
@@ -36,7 +37,7 @@ def test_chance_margins_are_not_sold_although_the_estimate_predicts_a_gain(monke
     market = InProcessMarket(draw_records(600, 1)).add_sellers(
         random=Records(features, np.random.default_rng(0).permutation(labels))
     )
-    monkeypatch.setattr(TaskSession, "get_mix_gain", lambda *_: 5.0)
+    monkeypatch.setattr(TaskSession, "get_price_limit", lambda *_: PriceLimit(5.0, 5.0))
     tasks = (
         TaskData(*draw_records(300, 300 + seed), *draw_records(500, 500 + seed), ModelSpec())
         for seed in range(100)
@@ -103,7 +104,7 @@ def weak_seller_quotes():
             if profile.fingerprint.has_equal_class_means()
             and 4 < session.fusion.get_own_loss_reduction(profile) < 12
             and builder.fuse_sellers([profile]).gain > builder.unpriced_gain + 1.5
-            and session.get_mix_gain([profile]) > 0.5
+            and session.get_solo_price_limit(profile).predicted_gain > 0.5
         ]
     return quotes
 

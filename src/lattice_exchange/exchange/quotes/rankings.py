@@ -63,6 +63,8 @@ class RankingBuilder:
         ]
         valuation = results[0][0]
         if screening is not None:
+            for entry in entries:
+                screening.add_exact_entry(entry.seller_id, entry.gain_interval)
             entries += self._list_approximations(screening, entries, valuation.baseline_score)
         return sorted(entries, key=lambda entry: -entry.predicted_gain), valuation
 

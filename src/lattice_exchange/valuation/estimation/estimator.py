@@ -53,8 +53,15 @@ class Estimate:
     learning_curve: tuple[tuple[int, float], ...]
 
 
+class PriceLimit(NamedTuple):
+    """The fields of a screening `Estimate` that veto a sale and cap its price."""
+
+    predicted_gain: float
+    cap_gain: float
+
+
 class Prediction(NamedTuple):
-    """The part of an `Estimate` that decides who is sold. Most mixes never need the rest.
+    """A gain without its interval.
 
     Attributes:
         score: In [0, 1]. `gain` is its distance from the baseline's, in points.
@@ -65,17 +72,18 @@ class Prediction(NamedTuple):
     measurements: Measurements
     rows: RowPredictions
 
-    @property
-    def nbytes(self) -> int:
-        """The size in a cache. The scalars take about 8 KiB."""
-        return sum(values.nbytes for values in self.rows) + 8_192
-
 
 def predict_gain(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers, constants: Constants, cache: ResultCache
+    task: PreparedTask,
+    mix: Mix,
+    classifiers: Classifiers,
+    constants: Constants,
+    cache: ResultCache,
+    *,
+    has_interval: bool = True,
 ) -> Prediction:
-    """Predict the gain of training with the full tables of `mix`."""
-    measurements, rows = measure_mix(task, mix, classifiers, cache)
+    """Predict the gain of training with the full tables of `mix`. See `measure_mix`."""
+    measurements, rows = measure_mix(task, mix, classifiers, cache, has_interval=has_interval)
     score = constants.score_models[task.model.kind].predict_score(build_score_inputs(measurements))
     return Prediction(100 * score - task.baseline_score, score, measurements, rows)
 
@@ -88,7 +96,7 @@ def build_estimate(
     scorer, is_final = task.scorer, measurements.stage in FINAL_STAGES.values()
     margins = predict_interval_margins(constants.error_model, measurements, score)
     lower, upper = margins.compute_interval(score)
-    baseline = cache.get_or_compute(("baseline_accuracies",), lambda: _score_baseline_rows(task))
+    baseline = cache.get_or_compute(("baseline_accuracies",), lambda: score_baseline_rows(task))
     baseline_weight = compute_baseline_weight(measurements)
     row_accuracies: FloatArray = rows.accuracies + baseline_weight * (baseline - rows.accuracies)
     if scorer.metric in RANKING_METRICS:
@@ -99,9 +107,7 @@ def build_estimate(
     return Estimate(
         predicted_gain=gain,
         gain_interval=(100 * lower - task.baseline_score, 100 * upper - task.baseline_score),
-        cap_gain=0.0
-        if is_final
-        else gain - _predict_cap_margin(constants.error_model, measurements, score),
+        cap_gain=0.0 if is_final else build_price_limit(prediction, constants).cap_gain,
         row_values=row_values,
         row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
@@ -149,18 +155,19 @@ def include_class_absence(
     return replace(estimate, gain_interval=(min(lower, absent_lower), upper))
 
 
-def _predict_cap_margin(model: ErrorModel, measurements: Measurements, score: float) -> float:
-    """Return the points between the screening estimate and the bound that caps a price.
+def build_price_limit(prediction: Prediction, constants: Constants) -> PriceLimit:
+    """Return the gain of a screening `prediction`, and the lower bound that caps a price.
 
     The bound ignores the sources of error that a buyer could add to its task to lower a price, and
     a shift by class, which an honest site can also show.
     """
-    ordinary = measurements.remove_task_anomalies()._replace(transport_gain=0.0)
-    margins = model.predict_margins(build_error_inputs(ordinary, score, is_for_cap=True))
-    return 100 * _CAP_DISTANCE_SHARE * margins.below
+    ordinary = prediction.measurements.remove_task_anomalies()._replace(transport_gain=0.0)
+    inputs = build_error_inputs(ordinary, prediction.score, is_for_cap=True)
+    distance = 100 * constants.error_model.predict_margins(inputs).below
+    return PriceLimit(prediction.gain, prediction.gain - _CAP_DISTANCE_SHARE * distance)
 
 
-def _score_baseline_rows(task: PreparedTask) -> FloatArray:
+def score_baseline_rows(task: PreparedTask) -> FloatArray:
     """Return the share of the baseline's seeds that classify each validation row correctly."""
     outcomes = [task.scorer.find_correct_rows(x) for x in task.baseline_probabilities]
     return np.asarray(np.mean(outcomes, axis=0, dtype=np.float32))

@@ -167,10 +167,15 @@ def measure_mix(
     classifiers: Classifiers,
     cache: ResultCache,
     untested: UntestedRows | None = None,
+    *,
+    has_interval: bool = True,
 ) -> tuple[Measurements, RowPredictions]:
     """Complete the `classifiers` of `mix`, and compare them on the validation rows of `task`.
 
-    `untested` defaults to the result of `estimate_untested_rows`.
+    Args:
+        untested: By default the result of `estimate_untested_rows`.
+        has_interval: If not, the score `recalibrated` and `unlisted_gain` are not measured. Neither
+            a screening gain nor a cap reads them.
     """
     scorer, kind = task.scorer, task.model.kind
     untested = untested or estimate_untested_rows(task, mix)
@@ -178,7 +183,9 @@ def measure_mix(
     listed, unadapted = classifiers, add_unlisted_classes(classifiers, untested)
     classifiers = adapt_classifiers(task, mix, unadapted)
     description = describe_mix(task, mix, classifiers, untested)
-    recalibrated = recalibrate_surrogate(classifiers, untested, scorer.labels)
+    recalibrated = None
+    if has_interval:
+        recalibrated = recalibrate_surrogate(classifiers, untested, scorer.labels)
     scores, rows = score_classifiers(
         scorer, classifiers, unadapted.voters[SURROGATE], recalibrated, description
     )
@@ -186,8 +193,13 @@ def measure_mix(
     accuracies, outlier_change = correct_absent_recalls(
         task, classifiers.stage, rarity.absence, rows.accuracies, cache
     )
+    score, unlisted_gain = scores.scores["surrogate"], 0.0
     if classifiers.stage == "mlp":
-        nonlinear_gain = estimate_nonlinear_gain(task, mix, cache, scores.scores["surrogate"])
+        nonlinear_gain = estimate_nonlinear_gain(task, mix, cache, score)
+    if has_interval:
+        unlisted_gain = measure_unlisted_gain(
+            task, mix, listed, untested, cache, surrogate_score=score
+        )
     task_measurements, variances = cache.get_or_compute(
         ("task_measurements",),
         lambda: (_measure_task(task, cache), _measure_clipped_variances(task)),
@@ -215,9 +227,7 @@ def measure_mix(
         covariates=description.covariates,
         nonlinear_gain=nonlinear_gain,
         outlier_loss=-outlier_change,
-        unlisted_gain=measure_unlisted_gain(
-            task, mix, listed, untested, cache, surrogate_score=scores.scores["surrogate"]
-        ),
+        unlisted_gain=unlisted_gain,
         purity=float(purity @ class_weights),
         **means._asdict(),
         distinct_share=mix.distinct_share,

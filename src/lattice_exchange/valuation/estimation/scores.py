@@ -82,13 +82,15 @@ def score_classifiers(
     scorer: Scorer,
     classifiers: Classifiers,
     unadapted: FloatArray,
-    recalibrated: FloatArray,
+    recalibrated: FloatArray | None,
     description: MixDescription,
 ) -> tuple[ClassifierScores, RowPredictions]:
     """Score `classifiers`. `unadapted` is their surrogate before `adapt_classifiers`."""
     weights, labels, classes = scorer.row_weights, scorer.labels, description.classes
     rows, is_ranking = description.rows, scorer.metric in RANKING_METRICS
-    variants = _build_variants(classifiers) | {"recalibrated": recalibrated}
+    variants = _build_variants(classifiers)
+    if recalibrated is not None:
+        variants["recalibrated"] = recalibrated
     if is_ranking:
         variants = {name: bound_log_probabilities(logits) for name, logits in variants.items()}
     if unadapted is not classifiers.log_probabilities["surrogate"]:
@@ -101,8 +103,9 @@ def score_classifiers(
     else:
         voter_outcomes = rows.outcomes[: len(classifiers.log_probabilities)]
         values = presence * [*voter_outcomes, *map(scorer.score_rows, variants.values())]
-    scores = dict(zip(models, (values @ weights).tolist(), strict=True))
-    for name in ("linear", "unadapted", "unweighted"):
+    # A matrix product would round a model's score differently beside other models.
+    scores = dict(zip(models, np.vecdot(values, weights).tolist(), strict=True))
+    for name in ("linear", "unadapted", "unweighted", "recalibrated"):
         scores.setdefault(name, scores["surrogate"])
     law_noise = math.sqrt(math.expm1(description.covariates.logit_noise) + 1e-3)
     accuracies, row_variance, noise_free_score, *noisy_scores = _score_noisy_variants(

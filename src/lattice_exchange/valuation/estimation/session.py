@@ -7,24 +7,12 @@ from itertools import pairwise
 import numpy as np
 from cachetools import LRUCache
 
-from lattice_exchange.valuation.estimation.classifiers import (
-    FINAL_STAGES,
-    SCREENING_STAGES,
-    ClassifierBuilder,
-    Stage,
-)
-from lattice_exchange.valuation.estimation.constants import load_constants
-from lattice_exchange.valuation.estimation.effects.label_purity import measure_purity
-from lattice_exchange.valuation.estimation.estimator import (
-    Estimate,
-    Prediction,
-    build_estimate,
-    include_class_absence,
-    predict_gain,
-)
+from lattice_exchange.valuation.estimation.estimator import Estimate, PriceLimit
 from lattice_exchange.valuation.estimation.fusion.task_fusion import TaskFusion
 from lattice_exchange.valuation.estimation.measurements import Measurements, get_distance
+from lattice_exchange.valuation.estimation.mix_estimator import MixEstimator
 from lattice_exchange.valuation.estimation.relabelled_rows import include_relabelled_rows
+from lattice_exchange.valuation.estimation.task_sample import TaskSample
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -60,7 +48,8 @@ class TaskSession:
         self.task = task
         self.cache = cache or LocalResultCache()
         self.fusion = TaskFusion(task, self.cache)
-        self._classifiers = ClassifierBuilder(task, self.cache)
+        self.sample = TaskSample.from_task(task)
+        self._estimator = MixEstimator(self.sample, self.cache)
         self._optimized_mixes: LRUCache[str, Mix] = LRUCache(_CACHED_MIX_COUNT)
 
     def get_distance(self, profile: SellerProfile) -> float:
@@ -71,8 +60,12 @@ class TaskSession:
         self, profiles: Iterable[SellerProfile], *, is_final: bool = False
     ) -> EstimatedMix:
         """Estimate `profiles` together. See `Stage` for what only a final estimate uses."""
-        mix = self._weight_sellers(profiles)
-        estimate = self._get_final_estimate(mix) if is_final else self._get_screening_estimate(mix)
+        mix = self.weight_sellers(profiles)
+        estimate = (
+            self._get_final_estimate(mix)
+            if is_final
+            else self._estimator.get_screening_estimate(mix)
+        )
         return EstimatedMix(mix, estimate)
 
     def estimate_ranking_entry(
@@ -83,50 +76,54 @@ class TaskSession:
         Stored counts and label counts move no gain that orders a ranking. The interval spans that
         of the final estimate if `is_exact`, and otherwise that of a screening of the whole tables.
         """
-        mix = self._weight_sellers(profiles)
-        estimate = include_relabelled_rows(self.task, mix, self._get_screening_estimate(mix))
+        mix = self.weight_sellers(profiles)
+        estimate = include_relabelled_rows(
+            self.task, mix, self._estimator.get_screening_estimate(mix)
+        )
         if is_exact:
             whole = self._get_final_estimate(mix)
         elif (stored := self.include_stored_rows(mix)) is mix:
             return estimate
         else:
             whole = include_unsketched_classes(
-                self.fusion, mix, self._get_screening_estimate(stored)
+                self.fusion, mix, self._estimator.get_screening_estimate(stored)
             )
         bounds = *estimate.gain_interval, *whole.gain_interval
         return replace(estimate, gain_interval=(min(bounds), max(bounds)))
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:
         """Return the screening estimate of `profile` alone, under pooled weighting."""
-        return self._get_screening_estimate(self._build_solo_mix(profile))
+        return self._estimator.get_screening_estimate(self._build_solo_mix(profile))
 
-    def get_mix_gain(self, profiles: Iterable[SellerProfile]) -> float:
-        """Return only the `predicted_gain` of a screening `estimate_mix`, which costs less."""
-        return self._get_screening_gain(self._weight_sellers(profiles))
+    def get_price_limit(self, profiles: Iterable[SellerProfile]) -> PriceLimit:
+        """Return those fields of a screening `estimate_mix`, which cost less."""
+        return self._estimator.get_price_limit(self.weight_sellers(profiles))
+
+    def get_solo_price_limit(self, profile: SellerProfile) -> PriceLimit:
+        """Return those fields of `screen_seller`, which cost less."""
+        return self._estimator.get_price_limit(self._build_solo_mix(profile))
 
     def get_teacher_gain(self, profile: SellerProfile) -> float:
         """Return a proxy for the gain of `screen_seller`, which trains no surrogate."""
-        mix = self._build_solo_mix(profile)
-        return self.cache.get_or_compute(
-            ("teacher_gain", profile.evidence_id),
-            lambda: self._classifiers.score_teachers(mix) - self.task.baseline_score,
-            is_retained=True,
-        )
+        return self._estimator.get_teacher_gain(self._build_solo_mix(profile))
+
+    def evaluate_seller(self, profile: SellerProfile) -> float:
+        """Return `get_teacher_gain`, and cache the fusion's terms, which read the same logits."""
+
+        def compute_gain() -> float:
+            self.fusion.get_terms(profile)
+            return self.get_teacher_gain(profile)
+
+        key = "evaluated_seller", profile.evidence_id
+        return self.cache.get_or_compute(key, compute_gain, is_retained=True)
 
     def get_purity(self, profile: SellerProfile) -> float:
-        """Return the mean of `measure_purity` over the rows of `profile`."""
-
-        def compute_purity() -> float:
-            mix, task = self._build_solo_mix(profile), self.task
-            purity = measure_purity(task, mix, self._classifiers.free_weights)
-            return float(purity @ task.merge_classes(profile.moments.shares))
-
-        key = "purity", profile.evidence_id
-        return self.cache.get_or_compute(key, compute_purity, is_retained=True)
+        """Return the share of correct labels that the audited class means of `profile` show."""
+        return self._estimator.get_purity(self._build_solo_mix(profile))
 
     def measure_mix(self, mix: Mix) -> Measurements:
         """Return the measurements of a final estimate of `mix`. They are not cached."""
-        return self._compute_prediction(mix, FINAL_STAGES[self.task.model.kind]).measurements
+        return self._estimator.measure_mix(mix)
 
     def include_stored_rows(self, mix: Mix) -> Mix:
         """Return `mix` with the sellers' whole tables. Optimized weights keep their loss shares."""
@@ -138,10 +135,8 @@ class TaskSession:
             return pooled
         return pooled.reweight_sources(mix.loss_shares, 1 - float(mix.loss_shares.sum()))
 
-    def _build_solo_mix(self, profile: SellerProfile) -> Mix:
-        return Mix((profile,), (1.0,), len(self.task.train.labels))
-
-    def _weight_sellers(self, profiles: Iterable[SellerProfile]) -> Mix:
+    def weight_sellers(self, profiles: Iterable[SellerProfile]) -> Mix:
+        """Return the mix of `profiles` under the task's weighting."""
         pooled = Mix.from_profiles(profiles, len(self.task.train.labels))
         if self.task.weighting == "pooled":
             return pooled
@@ -149,43 +144,18 @@ class TaskSession:
             self._optimized_mixes[pooled.key] = self._optimize_weights(pooled)
         return self._optimized_mixes[pooled.key]
 
-    def _get_screening_gain(self, mix: Mix) -> float:
-        return self.cache.get_or_compute(
-            ("screening_gain", mix.key), lambda: self._get_screening(mix).gain, is_retained=True
-        )
-
-    def _get_screening_estimate(self, mix: Mix) -> Estimate:
-        return self.cache.get_or_compute(
-            ("screening_estimate", mix.key),
-            lambda: self._build_estimate(mix, self._get_screening(mix)),
-        )
-
-    def _get_screening(self, mix: Mix) -> Prediction:
-        stage = SCREENING_STAGES[self.task.model.kind]
-        return self.cache.get_local_value(
-            ("screening", mix.key), lambda: self._compute_prediction(mix, stage)
-        )
+    def _build_solo_mix(self, profile: SellerProfile) -> Mix:
+        return Mix((profile,), (1.0,), len(self.task.train.labels))
 
     def _get_final_estimate(self, mix: Mix) -> Estimate:
         stored = self.include_stored_rows(mix)
 
         def compute_estimate() -> Estimate:
-            task, constants, cache = self.task, load_constants(), self.cache
-            classifiers = self._classifiers.build_classifiers(stored, FINAL_STAGES[task.model.kind])
-            prediction = predict_gain(task, stored, classifiers, constants, cache)
-            estimate = self._build_estimate(stored, prediction)
-            estimate = include_class_absence(task, stored, classifiers, estimate, constants, cache)
+            estimate = self._estimator.compute_final_estimate(stored)
             estimate = include_unsketched_classes(self.fusion, mix, estimate)
             return include_relabelled_rows(self.task, mix, estimate)
 
         return self.cache.get_or_compute(("final_estimate", mix.key, stored.key), compute_estimate)
-
-    def _build_estimate(self, mix: Mix, prediction: Prediction) -> Estimate:
-        return build_estimate(self.task, mix, prediction, load_constants(), self.cache)
-
-    def _compute_prediction(self, mix: Mix, stage: Stage) -> Prediction:
-        classifiers = self._classifiers.build_classifiers(mix, stage)
-        return predict_gain(self.task, mix, classifiers, load_constants(), self.cache)
 
     def _optimize_weights(self, pooled: Mix) -> Mix:
         """Divide the sellers' share by their teachers' gains, and hill-climb on the buyer's."""
@@ -206,7 +176,8 @@ class TaskSession:
     def _find_local_maximum(self, mixes: Sequence[Mix]) -> Mix:
         """Advance through `mixes` for as long as the screening gain clearly rises."""
         for current, following in pairwise(mixes):
-            rise = self._get_screening_gain(following) - self._get_screening_gain(current)
+            before, after = map(self._estimator.get_price_limit, (current, following))
+            rise = after.predicted_gain - before.predicted_gain
             if rise < _MIN_RISE:
                 return following if rise > 0 else current
         return mixes[-1]

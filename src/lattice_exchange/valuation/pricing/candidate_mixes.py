@@ -39,6 +39,7 @@ _MAX_SMALL_LOGIT_COUNT, _MAX_SMALL_TASK_SELLER_COUNT = 50_000, 8
 _OMITTED_SHARES = (0.15, 0.3, 0.45, 0.6, 0.75)
 # Of a forward selection's steps, those of these sizes and the last one are candidates.
 _SIZES = frozenset({1, 2, 3, 4, 6, 9, 14, 21, 32})
+_SPREAD_SINGLE_COUNT = 12
 _EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
 
 
@@ -189,7 +190,8 @@ class CandidateMixes:
             yield from (frozenset(x) for y in sizes for x in combinations(sorted(seller_ids), y))
             return
         ranked_ids = [key for key in proposer.rank_teachers() if key in seller_ids]
-        yield from (frozenset([key]) for key in [*ranked_ids, *sorted(self._credited_ids)])
+        yield from (frozenset([key]) for key in sorted(self._credited_ids))
+        yield from _select_singles(proposer, ranked_ids)
         # These are the proposals of a search without a budget, whose score a target must reach.
         leaders = MixProposer(
             builder.session, (proposer.profiles[x] for x in ranked_ids if x in self._leader_ids)
@@ -298,3 +300,14 @@ class CandidateMixes:
         list_cents = {line.seller_id: line.list_cents for line in lines}
         price_cents = compute_price(list_cents, builder.credits, builder.get_list_price)
         return PricedMix(mix, lines, price_cents)
+
+
+def _select_singles(proposer: MixProposer, ranked_ids: Sequence[str]) -> Iterator[SellerSet]:
+    """Yield each seller that beats all with worse teachers, and others of every quality."""
+    ranks, last_rank = {frozenset([key]): rank for rank, key in enumerate(ranked_ids)}, -1
+    singles = [x.seller_ids for x in proposer.rank_sellers() if x.seller_ids in ranks]
+    step = math.ceil(len(singles) / _SPREAD_SINGLE_COUNT)
+    for index, single in enumerate(singles):
+        if ranks[single] > last_rank or index % step == 0:
+            yield single
+        last_rank = max(last_rank, ranks[single])

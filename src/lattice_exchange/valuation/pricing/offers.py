@@ -2,26 +2,22 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import astuple, dataclass, replace
-from functools import partial
 from itertools import accumulate
 
 import numpy as np
 
-from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.api_quotes import FreeAlternative, SubsetPrice
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion, TaskFusion
-from lattice_exchange.valuation.estimation.scores import rank_in_histograms
-from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
+from lattice_exchange.valuation.estimation.estimator import PriceLimit
+from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
+from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
+from lattice_exchange.valuation.pricing.contributions import compute_contributions
 from lattice_exchange.valuation.pricing.credit import apply_credits
 from lattice_exchange.valuation.pricing.prices import (
     LineAmount,
     compute_line_amounts,
-    compute_shapley_values,
     rebase_gain,
     round_deliverable_gain,
     round_figure,
@@ -59,7 +55,6 @@ class Offer:
     """
 
     lines: tuple[ValuationLine, ...]
-    entry: EstimatedMix
     deliverable: Fusion
     margin: float
     priced_gain: float
@@ -126,15 +121,6 @@ class OfferBuilder:
         key = ("list_price", build_cache_key(profiles), astuple(self.tariff))
         return self.session.cache.get_or_compute(key, compute_list_price)
 
-    def compute_contributions(self, players: Sequence[SellerProfile]) -> dict[str, float]:
-        """Return the rounded Shapley value of each of `players` by ID, or 1 for a single one."""
-        values: FloatArray = np.ones(len(players))
-        if len(players) > 1:
-            score_coalition = partial(_score_coalition, self.session.fusion)
-            terms = list(map(self.session.fusion.get_terms, players))
-            values = compute_shapley_values(self.session.fusion.free_terms, terms, score_coalition)
-        return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
-
     def can_join_mix(self, profile: SellerProfile) -> bool:
         """Return whether `profile` may be sold with others, whose estimate could hide its harm.
 
@@ -156,7 +142,7 @@ class OfferBuilder:
 
         def compute_shares() -> dict[str, float]:
             eligible = players if len(players) == 1 else list(filter(self.can_join_mix, players))
-            values = self.compute_contributions(eligible)
+            values = compute_contributions(self.session, eligible)
             if len(sold := [x for x in eligible if values[x.seller_id] > 0]) < len(players):
                 return self.select_sellers(sold)
             return values if self._has_margin(sold) else {}
@@ -171,7 +157,7 @@ class OfferBuilder:
         """
         session = self.session
         return (
-            round_figure(session.get_mix_gain(profiles)) >= _MIN_PRICED_GAIN
+            round_figure(session.get_price_limit(profiles).predicted_gain) >= _MIN_PRICED_GAIN
             or any(map(session.fusion.has_mostly_unsketched_gain, profiles))
         ) and (
             self._has_significant_evidence(profiles)
@@ -209,9 +195,9 @@ class OfferBuilder:
         amounts = self._compute_amounts(profiles, gain, [1.0] * len(profiles))
         return sum(amount.amount_cents for amount in amounts)
 
-    def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
+    def build_offer(self, shares: Mapping[str, float]) -> Offer | None:
         """Return `build_list_offer` at the price after the buyer's credit."""
-        if (offer := self.build_list_offer(shares, is_final=is_final)) is None:
+        if (offer := self.build_list_offer(shares)) is None:
             return None
         prices: dict[tuple[str, ...], int] = {}
         lines = apply_credits(
@@ -220,9 +206,7 @@ class OfferBuilder:
         subset_prices = tuple(SubsetPrice(*item) for item in prices.items())
         return replace(offer, lines=lines, subset_prices=subset_prices)
 
-    def build_list_offer(
-        self, shares: Mapping[str, float], *, is_final: bool = False
-    ) -> Offer | None:
+    def build_list_offer(self, shares: Mapping[str, float]) -> Offer | None:
         """Price the sellers in `shares` without credit, or return None if they add no gain.
 
         The priced gain is the delivered model's measured margin, capped by the screening estimate.
@@ -232,20 +216,18 @@ class OfferBuilder:
         if not (profiles and self._has_margin(profiles) and self.passes_estimate(profiles)):
             return None
         margin, deliverable = self._measure_margin(profiles), self.fuse_sellers(profiles)
-        priced_gain = compute_priced_gain(margin, self.session.estimate_mix(profiles).estimate)
+        priced_gain = compute_priced_gain(margin, self.session.get_price_limit(profiles))
         if priced_gain < round_figure(margin):
             priced_gain = max(priced_gain, self._cap_by_leader(profiles))
         amounts = self._compute_amounts(
             profiles, priced_gain, [shares[profile.seller_id] for profile in profiles]
         )
-        entry = self.session.estimate_mix(profiles, is_final=is_final)
-        seller_ids = (profile.seller_id for profile in entry.mix.profiles)
-        weights = dict(zip(seller_ids, entry.mix.loss_shares.tolist(), strict=True))
+        weights = self.session.weight_sellers(profiles).loss_shares.tolist()
         lines = tuple(
             ValuationLine(
                 profile.seller_id,
                 profile.commitment_id,
-                weights[profile.seller_id],
+                weight,
                 round_figure(self.session.get_distance(profile)),
                 *amount,
                 list_cents=amount.amount_cents,
@@ -253,15 +235,15 @@ class OfferBuilder:
                     pilot.pilot_id for pilot in profile.get_sold_pilots().get_models().values()
                 ),
             )
-            for profile, amount in zip(profiles, amounts, strict=True)
+            for profile, weight, amount in zip(profiles, weights, amounts, strict=True)
         )
-        return Offer(lines, entry, deliverable, margin, priced_gain)
+        return Offer(lines, deliverable, margin, priced_gain)
 
     def _cap_by_leader(self, profiles: Sequence[SellerProfile]) -> float:
         """A fusion ignores a seller that harms pooled training, so naming one lowers no cap."""
         leader = max(profiles, key=self.session.get_teacher_gain)
-        estimate = self.session.screen_seller(leader)
-        return compute_priced_gain(self._measure_margin(profiles), estimate)
+        limit = self.session.get_solo_price_limit(leader)
+        return compute_priced_gain(self._measure_margin(profiles), limit)
 
     def _compute_amounts(
         self, profiles: Sequence[SellerProfile], priced_gain: float, shares: Sequence[float]
@@ -340,21 +322,10 @@ def build_cache_key(profiles: Iterable[SellerProfile]) -> CacheKey:
     return tuple(profile.evidence_id for profile in profiles)
 
 
-def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CAP_SHARE) -> float:
+def compute_priced_gain(margin: float, limit: PriceLimit, cap_share: float = CAP_SHARE) -> float:
     """Cap `margin` by a lower bound on the gain of training with the sellers' rows.
 
     A wide interval still leaves `cap_share` of the prediction.
     """
-    cap = max(estimate.cap_gain, cap_share * estimate.predicted_gain)
+    cap = max(limit.cap_gain, cap_share * limit.predicted_gain)
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
-
-
-def _score_coalition(fusion: TaskFusion, summed_terms: FloatArray) -> float:
-    """Return `score_terms`, but approximate AUROC, whose sort would dominate a price split."""
-    scorer = fusion.task.scorer
-    if scorer.metric != "auroc":
-        return fusion.score_terms(summed_terms)
-    logits = fusion.combine_terms(summed_terms)
-    normalize_logits(logits, np.empty_like(logits))
-    score = float(rank_in_histograms(logits, scorer.labels) @ scorer.row_weights)
-    return 100 * score - fusion.task.baseline_score

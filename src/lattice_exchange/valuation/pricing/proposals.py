@@ -51,15 +51,18 @@ class MixProposer:
 
     def rank_sellers(self) -> list[Proposal]:
         """Return each seller alone, best first."""
-        objectives = self._score_extensions([], range(len(self.profiles)))
+        objectives = self._session.cache.get_or_compute(
+            ("solo_objectives", *(x.evidence_id for x in self.profiles.values())),
+            lambda: self._score_extensions([], range(len(self.profiles))),
+            is_retained=True,
+        )
         singles = (Proposal(objectives[x], frozenset([key])) for key, x in self._indices.items())
         return sort_proposals(singles)
 
     def rank_teachers(self) -> list[str]:
         """Return the seller IDs by descending `TaskSession.get_teacher_gain`."""
-        return sorted(
-            self.profiles, key=lambda x: -self._session.get_teacher_gain(self.profiles[x])
-        )
+        gains = {key: self._session.evaluate_seller(x) for key, x in self.profiles.items()}
+        return sorted(gains, key=lambda seller_id: -gains[seller_id])
 
     def select_forward(
         self, seller_ids: Iterable[str], max_seller_count: int, initial_ids: Iterable[str] = ()

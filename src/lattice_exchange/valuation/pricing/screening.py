@@ -31,8 +31,8 @@ _ROUND_SIZE, _ROUND_COUNT = 3, 2
 _BASE_SELLER_COUNT, _MAX_GROWTH_FACTOR = 400, 4.0
 _PROXY_PENALTY, _FEATURE_PENALTY = 0.01, 1.0
 _MAX_STANDARD_SCORE = 4.0
-# The largest of a random sample of this size bounds a further value with probability 6/7.
-_STORED_SAMPLE_COUNT = 6
+# The first round has screened these, if all sellers have unproven rows.
+_STORED_SAMPLE_COUNT = _SAMPLE_COUNT
 
 
 class SoloGain(NamedTuple):
@@ -67,7 +67,8 @@ class Screening:
     Attributes:
         proxy_gains: Standard scores that predict the gains before the first round.
         gains: The screening estimates by seller ID. The caller adds those of each round.
-        ranked_gains: The results of `get_ranked_gain` for `select_stored_sellers`.
+        ranked_gains: The results of `get_ranked_gain` for `select_stored_sellers`, and the exact
+            entries of the leaders with unproven rows.
     """
 
     def __init__(self, features: SellerFeatures) -> None:
@@ -115,6 +116,11 @@ class Screening:
         seller_ids = [features.seller_ids[x] for x in order[features.has_unproven_rows[order]]]
         leader_ids = self.select_leaders(leader_count)
         return [key for key in seller_ids if key not in leader_ids][:_STORED_SAMPLE_COUNT]
+
+    def add_exact_entry(self, seller_id: str, gain_interval: tuple[float, float]) -> None:
+        """Record how far a leader's unproven rows have moved its interval."""
+        if self.features.has_unproven_rows[self._indices[seller_id]]:
+            self.ranked_gains[seller_id] = SoloGain(self.gains[seller_id].gain, *gain_interval)
 
     def approximate_gains(self) -> FloatArray:
         """Return a row of `SoloGain` for each seller: that of `gains`, or else the regression's.
