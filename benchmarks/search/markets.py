@@ -9,8 +9,7 @@ import numpy as np
 
 from benchmarks.load.markets.generation import MARKET_SPECS, WorkloadMarket, create_market
 from benchmarks.load.markets.rows import concatenate_rows
-from benchmarks.load.replay import convert_rows
-from benchmarks.search.runner import load_context
+from benchmarks.search.runner import convert_rows, load_context
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.protocol.gateway.seller_messages import StoredCounts
 from lattice_exchange.simulation.evidence import simulate_evidence

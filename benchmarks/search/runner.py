@@ -53,6 +53,11 @@ def load_stored(path: Path):
     return load_or_compute(path, partial(path.open, "rb"))
 
 
+def convert_rows(rows: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
+    """Return features and labels with the types of a decoded upload."""
+    return rows[0].astype(np.float32), rows[1].astype(int)
+
+
 @cache
 def load_context(root: Path):
     """Return the `MarketContext` of the market in `root`."""
@@ -123,7 +128,7 @@ def load_task(root: Path, cache_directory: Path, buyer_id: str, kind: str):
             metric, weighting, class_weight = "partial_auroc", "pooled", "balanced"
             point = OperatingPoint(1)
         model = ModelSpec(kind, 128, 5.0 if kind == "mlp" else 1.0, class_weight=class_weight)
-        rows = *replay.convert_rows(train), *replay.convert_rows(validation)
+        rows = *convert_rows(train), *convert_rows(validation)
         data = TaskData(*rows, model, metric, weighting, operating_point=point)
         return prepare_task(load_context(root), data)
 
@@ -134,7 +139,7 @@ class HeldOutScorer:
     """Scores a task's fused models on new rows of the buyer's site, before any distillation."""
 
     def __init__(self, root: Path, buyer_id: str, task) -> None:
-        features, labels = replay.convert_rows(load_stored(root / "buyers" / buyer_id)[2])
+        features, labels = convert_rows(load_stored(root / "buyers" / buyer_id)[2])
         order, context, metric = np.argsort(labels), load_context(root), task.scorer.metric
         features, point = features[order], OperatingPoint(task.scorer.positive_class or 0)
         self._scorer = Scorer.from_sorted_labels(labels[order], metric, point)
