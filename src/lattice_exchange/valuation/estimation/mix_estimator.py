@@ -25,6 +25,7 @@ from lattice_exchange.valuation.estimation.estimator import (
     score_baseline_rows,
 )
 from lattice_exchange.valuation.estimation.measurements import Measurements
+from lattice_exchange.valuation.estimation.scores import score_rows
 from lattice_exchange.valuation.estimation.task_sample import TaskSample
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import PrefixedCache, ResultCache
@@ -79,6 +80,17 @@ class MixEstimator:
             lambda: self._classifiers.score_teachers(mix) - self._task.baseline_score,
             is_retained=True,
         )
+
+    def get_surrogate_score(self, mix: Mix) -> float:
+        """Return the screening surrogate's score in points, without any correction."""
+
+        def compute_score() -> float:
+            classifiers = self._classifiers.build_classifiers(mix, SCREENING_STAGES[self._kind])
+            values = score_rows(self._task.scorer, classifiers.log_probabilities["surrogate"])
+            return 100 * float(values @ self._task.scorer.row_weights)
+
+        key = "surrogate_score", mix.key
+        return self._cache.get_or_compute(key, compute_score, is_retained=True)
 
     def get_purity(self, mix: Mix) -> float:
         """Return the mean of `measure_purity` over the sellers' rows."""

@@ -158,7 +158,7 @@ class TaskSession:
         return self.cache.get_or_compute(("final_estimate", mix.key, stored.key), compute_estimate)
 
     def _optimize_weights(self, pooled: Mix) -> Mix:
-        """Divide the sellers' share by their teachers' gains, and hill-climb on the buyer's."""
+        """Divide the sellers' share by their teachers' gains, and then choose the buyer's."""
         gains = np.array([*map(self.get_teacher_gain, pooled.profiles)])
         gains = _GAIN_RESOLUTION * np.rint(gains / _GAIN_RESOLUTION)
         pooled_share, sizes = 1 - float(pooled.loss_shares.sum()), pooled.row_counts
@@ -169,15 +169,16 @@ class TaskSession:
             candidates = [pooled.reweight_sources(seller_shares, pooled_share)]
         buyer_shares = (share for share in BUYER_SHARES if share > pooled_share)
         candidates += [pooled.reweight_sources(seller_shares, share) for share in buyer_shares]
+        if self.task.model.kind == "mlp":  # Like the teachers' mixture, it fits each site locally.
+            return max(candidates, key=self._estimator.get_teacher_gain)
         if gains @ seller_shares < _MAX_WEAK_GAIN * seller_shares.sum():
             candidates.reverse()
         return self._find_local_maximum(candidates)
 
     def _find_local_maximum(self, mixes: Sequence[Mix]) -> Mix:
-        """Advance through `mixes` for as long as the screening gain clearly rises."""
+        """Advance through `mixes` for as long as the surrogate's score clearly rises."""
         for current, following in pairwise(mixes):
-            before, after = map(self._estimator.get_price_limit, (current, following))
-            rise = after.predicted_gain - before.predicted_gain
-            if rise < _MIN_RISE:
+            before, after = map(self._estimator.get_surrogate_score, (current, following))
+            if (rise := after - before) < _MIN_RISE:
                 return following if rise > 0 else current
         return mixes[-1]
