@@ -44,3 +44,17 @@ def test_the_sample_replaces_all_rows(market, monkeypatch, l2_penalty):
 
     assert table.rows.row_count < TRAIN_ROW_COUNT / 4
     assert np.abs(sampled - expected).sum(axis=0).mean() < 0.035
+
+
+def test_sample_with_class_weights_keeps_a_rare_class_and_every_class_mass(market):
+    classes = [*range(11)] * 100 + [11]
+    model = ModelSpec(class_weight="balanced")
+    data = TaskData(*draw_records(22_020, 2, classes), *draw_records(1_000, 3), model)
+    task = prepare_task(market.context, data)
+    initial_weights = np.zeros((task.class_count, market.context.dimension + 1), np.float32)
+
+    rows = buyer_table.build_buyer_table(task, initial_weights).rows
+
+    masses = rows.masses.sum(axis=(0, 2))
+    assert (len(rows.labels), np.count_nonzero(rows.labels == 11)) == (6_144, 20)
+    np.testing.assert_allclose(masses / masses.sum(), np.bincount(classes) / 1_101, rtol=0.01)

@@ -18,7 +18,8 @@ from lattice_exchange.protocol.specs import OperatingPoint
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_SAMPLE_SIZE = 8_192
+# The rows of a sample with the classes' shares, and the most positive and negative rows of another.
+_SAMPLE_SIZE, _STRATUM_SIZE = 16_384, 8_192
 # A sample that would keep a larger share of the rows saves too little.
 _MAX_SAMPLED_SHARE = 0.7
 # This many rows remain of each class or subgroup, and of the negatives above a threshold.
@@ -34,16 +35,16 @@ class TaskSample:
 
     @classmethod
     def from_task(cls, task: PreparedTask) -> Self:
-        """Sample systematically within each class and subgroup."""
+        """Sample systematically within each class and subgroup. No rounding can change the rows."""
         scorer, row_count = task.scorer, len(task.scorer.labels)
-        if _MAX_SAMPLED_SHARE * row_count <= _SAMPLE_SIZE:
+        if _MAX_SAMPLED_SHARE * row_count <= _STRATUM_SIZE:
             return cls(task, None)
         rates = np.empty(row_count)
         if (is_positive := _find_positive_rows(scorer)) is None:
             rates[:] = _compute_rate(task, np.ones(row_count, bool), _SAMPLE_SIZE)
         else:
-            rates[is_positive] = _compute_rate(task, is_positive, _SAMPLE_SIZE / 2)
-            size = _SAMPLE_SIZE - rates[is_positive].sum()
+            rates[is_positive] = _compute_rate(task, is_positive, _STRATUM_SIZE)
+            size = float(_STRATUM_SIZE)
             if point := scorer.operating_point:
                 size = max(size, _MIN_FALSE_POSITIVE_COUNT / (1 - point.specificity))
             rates[~is_positive] = _compute_rate(task, ~is_positive, size)

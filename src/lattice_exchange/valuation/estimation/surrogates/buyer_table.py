@@ -67,7 +67,8 @@ def build_buyer_table(task: PreparedTask, initial_weights: FloatArray) -> BuyerT
     weights = fit_table(table, initial_weights.copy(), shares, zeros, penalty, rows.second_moment)
     logits = weights[:, :-1] @ inputs.T + weights[:, -1:]
     curvatures = 1 - np.sum(compute_probabilities(logits / _TEMPERATURE)[0] ** 2, axis=0)
-    indices, counts = _sample_rows(row_weights * (curvatures + _MIN_CURVATURE), labels, sample_size)
+    order = np.lexsort((curvatures, labels))
+    indices, counts = _sample_rows(row_weights * (curvatures + _MIN_CURVATURE), order, sample_size)
     soft_masses = compute_probabilities(logits[:, indices])[0] * (counts * row_weights[indices])
     sample = QuantizedTable.from_rows(inputs[indices], labels[indices], soft_masses)
     step = get_quantization_step(inputs.shape[1])
@@ -86,16 +87,17 @@ def _sample_uncertain_rows(
     probabilities = compute_probabilities(weights @ task.train.inputs.T / _TEMPERATURE)[0]
     errors = 1 + _MIN_CURVATURE - probabilities[labels, np.arange(len(labels))]
     exponent = 0.5 if task.model.class_weight is None else 1.0
-    indices, counts = _sample_rows(errors / class_counts[labels] ** exponent, labels, size)
+    # Sorted by their errors too, the rows of another processor's sample would mostly be others.
+    order = np.argsort(labels, kind="stable")
+    indices, counts = _sample_rows(errors / class_counts[labels] ** exponent, order, size)
     totals = np.bincount(labels[indices], counts)[labels[indices]]
     return indices, pack_floats(counts * class_counts[labels[indices]] / totals)
 
 
 def _sample_rows(
-    importances: FloatArray, labels: IntArray, size: int
+    importances: FloatArray, order: IntArray, size: int
 ) -> tuple[IntArray, FloatArray]:
     """Return at most `size` distinct row indices, and the number of rows that each stands for."""
-    order = np.lexsort((importances, labels))
     rates = importances[order].astype(float)
     for _ in range(_RATE_ITERATION_COUNT):
         rates = np.minimum(rates * size / rates.sum(), 1)
