@@ -138,3 +138,4 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Review of the packed profiles, the caches and the kernels](cache-review.md)
 - [Loosened bounds and deleted tests](loosened-tests.md)
 - [The fusion selects, and few mixes are estimated](fusion-selects.md)
+- [Estimates with many classes or many rows](many-classes.md)

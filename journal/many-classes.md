@@ -1,0 +1,45 @@
+# Estimates with many classes or many rows
+
+## Problem
+
+Once [the fusion selected](fusion-selects.md), the logistic surrogate was 70% of a first answer with 60 classes: 180 to 300 ms a fit, against 1.5 ms with 8 classes.
+Its products ran at 120 GFLOP/s, near the core's limit. But it took up to 43 gradients on up to 20,000 rows.
+
+Figures are from the tuning markets of that entry, on a shared Zen 5.
+
+## The preconditioner
+
+A class that the seller lacks has its curvature at a few of the buyer's rows, far from the mean of all rows. The Kronecker product of one class Hessian and one second moment misses that.
+These are the millinats above the former solver's result, as the mean of five mixes.
+
+| Initial Hessian | After 4 gradients | 8 | 12 | 16 |
+| --- | ---: | ---: | ---: | ---: |
+| Kronecker, about each class's mean | 243 | 56 | 22 | 10 |
+| A block for each class, about its mean | 103 | 35 | 15 | 6 |
+| **That, with a bounded step** | 81 | 23 | 9 | 4 |
+
+The former solver needed about 24 gradients for the last row's 12. Exact blocks converged no sooner in the first 12, and cost three gradients each.
+The blocks need no product of the probabilities, which was a fifth of a gradient, and no eigendecomposition in each step.
+
+Stopping the former solver early failed: its score after 6 gradients was 2 to 5 points too high, because the fit had not yet overfitted the rare classes.
+
+## The buyer's rows
+
+With class weights, the surrogate read up to 16,384 of the buyer's rows, in the classes' own shares. It now samples by class weight and by the free model's error.
+At 60 classes, 3,840 rows lowered the surrogate's score by 0.8 points, and 2,560 by 1.8. With 6,144, the bias of the predicted gain is that of all rows.
+
+| Cumulative, 36 mixes | Ms a fit | Change of the logistic prediction: mean; RMS | Of the MLP's |
+| --- | ---: | --- | --- |
+| 0.5.0 | 180 | | |
+| The preconditioner, and a tolerance that grows with the weights | 54 | 0.20; 0.34 | 0.01; 0.10 |
+| The sample | 47 | 0.12; 0.34 | -0.01; 0.11 |
+
+With 8 classes a fit went from 1.5 to 1.1 ms, and the logistic predictions changed by -0.04; 0.15.
+
+## Many validation rows
+
+The true gain of partial AUROC, sensitivity and binary AUROC does not depend on the share of positive rows. So the estimator and the price split read a task with up to 8,192 rows of each side.
+Other metrics keep the classes' shares, in 16,384 rows or as many as leave 400 of each class and subgroup. The delivered score reads all rows.
+
+A sample of 8,192 balanced rows moved one prediction by 1.1 points, so that size was doubled. Sorting the rows by the baseline's confidence would lower the variance,
+but one row that another processor rounds differently would then shift the whole sample.
