@@ -162,8 +162,8 @@ def test_each_alert_fires_and_ends_and_a_follower_misses_no_event(
         change_committed_record(Path(cluster.state.get_process("s0001").data_directory))
         assert buyer.settle_quote(voided_quote).void_reason == "audit_failed"
         deposit_funds()
-        archivers = pause_archivers(cluster)
         with overload_node(cluster, operator):
+            archivers = pause_archivers(cluster)
             wait_for_alerts("LatticeWorkersSaturated", "LatticeRequestsRefused")
         wait_for_alerts("LatticePaymentHeld", "LatticeAuditFailed", "LatticeArchiveLagging")
         cluster.signal_process("s0000", signal.SIGCONT)
