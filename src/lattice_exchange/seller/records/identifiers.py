@@ -171,8 +171,10 @@ def _list_code_page_readings(text: str) -> set[str]:
 
 def find_former_spellings(texts: Iterable[str], hash_key: bytes, known_hashes: Keys) -> Keys:
     """Return one of each text's `hash_former_spellings` that is in `known_hashes`, or 0."""
-    known = set(known_hashes.tolist())
-    matches = (known.intersection(hash_former_spellings(x, hash_key).tolist()) for x in texts)
+    spellings = [hash_former_spellings(text, hash_key) for text in texts]
+    queries = np.concatenate([known_hashes[:0], *spellings])
+    known = set(queries[find_members(queries, known_hashes)].tolist())
+    matches = (known.intersection(hashes.tolist()) for hashes in spellings)
     return np.array([max(hashes, default=0) for hashes in matches], np.uint64)
 
 

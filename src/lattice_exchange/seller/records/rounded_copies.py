@@ -3,6 +3,8 @@
 It compares a sample of the file with every stored row. An erased record has no row to compare.
 """
 
+from functools import partial
+
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
@@ -32,27 +34,24 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
     is_ambiguous = np.zeros(len(is_checked), bool)
     if min(len(indices), len(stored)) >= _MIN_COPIED_COUNT:
         rows, controls = match.store.map_rows(), _sample_indices(index.is_stored)
-        queries = np.concatenate([match.records.rows[indices], rows[controls]])
         records, patients = index.identities["record"], index.metadata["patient"]
         owners = np.where(patients == NO_PATIENT, records, patients)
-        # A control stands for a new patient's row, so it is compared with no row of its patient.
-        excluded = np.concatenate([np.zeros(len(indices), np.uint64), owners[controls]])
-        nearest, distances = _find_nearest_rows(queries, rows, stored, owners, [excluded])
-        is_identified = distances[:, 0] < _MAX_DISTANCE_RATIO**2 * distances[:, 1]
-        is_ambiguous[indices] = ~is_identified[: len(indices)]
-        comparisons = [(records, distances[:, 1])]
-        if len(np.unique(owners[stored])) < len(stored):
-            # A copy of one of a patient's nearly identical frames is as near to the other frames.
-            exclusions = [excluded, owners[nearest]]
-            _, other_distances = _find_nearest_rows(queries, rows, stored, owners, exclusions)
-            comparisons.append((owners, other_distances[:, 0]))
-        nearest, own_patients = nearest[: len(indices)], match.patient_keys[indices]
+        has_shared_owners = bool((np.diff(np.sort(owners[stored])) == 0).any())
+        find_isolated = partial(_find_isolated_rows, rows, stored, owners, has_shared_owners)
+        nearest, isolations = find_isolated(match.records.rows[indices], 0 * other_keys[indices])
+        is_ambiguous[indices], own_patients = ~isolations[0], match.patient_keys[indices]
         has_other_patient = (own_patients == NO_PATIENT) | (own_patients != patients[nearest])
-        for keys, second_distances in comparisons:
-            is_isolated = distances[:, 0] < _MAX_DISTANCE_RATIO**2 * second_distances
-            is_copy = is_isolated[: len(indices)] & has_other_patient
+        control_isolations: list[BoolArray] = []
+        for position, keys in enumerate((records, owners)[: len(isolations)]):
+            is_copy = isolations[position] & has_other_patient
+            if not _exceeds_chance(is_copy, keys[nearest], 0.0):
+                continue  # The controls are most of the work for a small file.
+            # A control stands for a new patient's row, so it ignores the rows of its patient.
+            control_isolations = (
+                control_isolations or find_isolated(rows[controls], owners[controls])[1]
+            )
             # The 2 allows for the error of a small count of independent controls.
-            chance_share = is_isolated[len(indices) :].mean() + 2 / len(np.unique(keys[controls]))
+            chance_share = control_isolations[position].mean() + 2 / len(np.unique(keys[controls]))
             if _exceeds_chance(is_copy, keys[nearest], float(chance_share)):
                 other_keys[indices[is_copy]] = records[nearest[is_copy]]
     cause = (
@@ -60,6 +59,29 @@ def find_rounded_copies(match: FileMatch, is_checked: BoolArray) -> Conflicts:
         "file may be a rounded export with new IDs"
     )
     return Conflicts("record_id", other_keys, cause, is_ambiguous)
+
+
+def _find_isolated_rows(
+    rows: Rows,
+    stored: IntArray,
+    owners: Keys,
+    has_shared_owners: bool,
+    queries: Rows,
+    excluded: Keys,
+) -> tuple[IntArray, list[BoolArray]]:
+    """Return each query's nearest row, and whether that is far nearer than the next one.
+
+    If `has_shared_owners`, a second mask compares it with the next row of another owner.
+    """
+    nearest, distances = _find_nearest_rows(queries, rows, stored, owners, [excluded])
+    second_distances = [distances[:, 1]]
+    if has_shared_owners:
+        # A copy of one of a patient's nearly identical frames is as near to the other frames.
+        exclusions = [excluded, owners[nearest]]
+        second_distances.append(
+            _find_nearest_rows(queries, rows, stored, owners, exclusions)[1][:, 0]
+        )
+    return nearest, [distances[:, 0] < _MAX_DISTANCE_RATIO**2 * x for x in second_distances]
 
 
 def _sample_indices(is_selected: BoolArray) -> IntArray:
