@@ -18,6 +18,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [How a change reaches every node](change-propagation.md)
 - [Five years of appends and erasures](changing-tables.md)
 - [One open batch](open-batch.md)
+- [A reserve for one change of encoder](encoder-reserve.md)
 - [Measuring and closing cheats](cheating.md)
 - [Measuring the cheats after the score model](cheats-remeasured.md)
 - [Routing around slow nodes](client-routing.md)

@@ -34,4 +34,5 @@ Merging batches at each `commit` under a new ID has the same effect, but rewrite
 
 - Counting the units again after `erase --batch` of one export. Its patients can return on the same budget, and were then in no count, so a round's padding fell short.
   The count now stays, as after any erasure of records.
+- Adding the test's margin to the 25% of growth. Files of exactly that size then stayed buffered about a third of the time, so the margin now only protects the exchange's minimum.
 - The first model test of restores passed with the checkpoint IDs removed. After any lost batch, every later one inherits, so only a history's first restore tests them.

@@ -61,9 +61,9 @@ class Workload:
 
 @dataclass
 class Outcome:
-    """`spent_rhos` is the first batch's. The lists have one entry for each export."""
+    """The spending is the first batch's. The lists have one entry for each export."""
 
-    spent_rhos: dict[str, float] = field(default_factory=dict)
+    spent_rhos: list[float] = field(default_factory=list)
     spent_epsilon: float = 0.0
     batch_count: int = 0
     segment_count: int = 0
@@ -204,9 +204,6 @@ def replay_workload(workload: Workload, directory: Path) -> Outcome:
         with closing(node.worker.engine.state):
             outcome = asyncio.run(_replay_days(workload, clinic, node, directory / "export.npz"))
         budget, batches = node.accountant.get_budget(), clinic.state.get_all(Batch)
-        for purpose in PURPOSES:
-            spending = budget.get_spending(batches[0].batch_id, purpose)
-            outcome.spent_rhos[purpose] = get_rho(spending.divergences, budget.order)
         outcome.spent_epsilon = budget.compute_spent_epsilon(batches[0].batch_id)
         outcome.batch_count, outcome.segment_count = len(batches), clinic.get_status().segment_count
         outcome.checkpoint_byte_count = len(
@@ -238,5 +235,8 @@ async def _replay_days(
             ).unit_counts
             batches = clinic.state.get_all(Batch)
             listed_count = sum(x.record_count for x in batches if x.batch_id in listed_ids)
+            budget = node.accountant.get_budget()
+            curves = (budget.get_spending(batches[0].batch_id, x).divergences for x in PURPOSES)
+            outcome.spent_rhos.append(sum(get_rho(curve, budget.order) for curve in curves))
             outcome.listed_shares.append(listed_count / sum(x.record_count for x in batches))
     return outcome

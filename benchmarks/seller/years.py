@@ -18,7 +18,7 @@ def format_outcome(interval_days: int, outcome: Outcome) -> str:
     window = max(1, min(TIMED_EXPORT_COUNT, len(seconds) // 2))
     cells = [
         f"{interval_days}",
-        " + ".join(f"{rho:.3f}" for rho in outcome.spent_rhos.values()),
+        "; ".join(f"{rho:.3f}" for rho in outcome.spent_rhos[:: DAYS_PER_YEAR // interval_days]),
         f"{outcome.spent_epsilon:.2f}",
         f"{outcome.batch_count}; {outcome.segment_count}",
         f"{outcome.checkpoint_byte_count / 1000:.1f}",
@@ -37,7 +37,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     print(
-        "| Days between exports | Rho: sketch + pilot + training | Epsilon | Batches; segments "
+        "| Days between exports | Spent rho, by year from 0 | Epsilon | Batches; segments "
         "| Checkpoint, kB | CPU s of the first; last `add` | Rows in listed batches: mean; least |"
     )
     print("| --- " * 7 + "|")

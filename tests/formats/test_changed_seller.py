@@ -2,10 +2,14 @@
 
 import pytest
 
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION
+from lattice_exchange.privacy.budget import PrivacyBudget
 from testing.cli import run_lattice, run_lattice_json
 from tests.formats.fixture import RELEASES, assert_fields_preserved, select_releases
 
 pytestmark = select_releases([release for release in RELEASES if release != "0.1.0"])
+# What the reserve of a batch without pilots takes from its pilot share.
+UNPILOTED_RESERVE_RHO = (0.63 - DEFAULT_ALLOCATION.pilot) * PrivacyBudget(10).total_rho
 
 
 def run_seller_command(paths, *arguments):
@@ -18,6 +22,10 @@ def test_counts_and_budgets_are_preserved(paths, expectations):
 
     counts = [status[f"{name}_count"] for name in ("segment", "listed", "buffered")]
     assert counts == [2, 8_997, 200]
+    for entry in budget:  # Format 5 takes the reserve from the other shares.
+        former_pilot_rho = 0 if entry["reserve_rho"] < 0.4 else UNPILOTED_RESERVE_RHO
+        entry["pilot_rho"] += former_pilot_rho
+        entry["training_rho"] += entry["reserve_rho"] - former_pilot_rho
     assert_fields_preserved(expectations.changed_spent_budget, budget, "budget", tolerance=1e-9)
 
 

@@ -164,6 +164,7 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
         "Batch": format_4.Batch,
         "Checkpoint": Checkpoint,
         "Commitment": format_1_documents.Commitment,
+        "Settings": format_4.Settings,
         "StoreVersion": conversion.StoreVersion,
         "Heartbeat": Heartbeat,
         "MixtureAnswer": MixtureAnswer,
@@ -177,6 +178,8 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
     spent_budget = run_lattice_json("seller", "budget", "--config", paths.seller_config)
     for entry in (*expectations.spent_budget, *spent_budget):
         entry["pilot_rho"] += entry.pop("sketch_rho")  # Format 2 divides these shares differently.
+    for entry in spent_budget:  # Format 5 reserves part of the training share.
+        entry["training_rho"] += entry["reserve_rho"]
     assert_fields_preserved(expectations.spent_budget, spent_budget, "budget", tolerance=1e-9)
 
 

@@ -78,7 +78,7 @@ def test_no_sequence_of_charges_passes_the_ceiling(ceiling_epsilon, requests):
 
 
 def test_lowered_ceiling_counts_what_other_purposes_spent():
-    spent = PrivacyBudget(10).charge_batches({1: accounting.compute_gaussian_curve(0.7)}, "pilot")
+    spent = PrivacyBudget(10).charge_batches({1: accounting.compute_gaussian_curve(0.6)}, "pilot")
 
     assert PrivacyBudget(5, spent.spending).compute_remaining_rho(1, "training") == 0
 

@@ -185,6 +185,26 @@ def test_node_follows_no_redirect(node, gateway):
     assert gateway.frames == []
 
 
+def test_failed_renewal_is_reported_until_it_succeeds(node, gateway):
+    files = node.config.tls
+    request = certificates.create_signing_request(Path(files.key_file))
+    certificates.install_certificate(
+        files,
+        gateway.authority.sign_seller_request(request, "s0", issued_at=time.time() - 89 * 86_400),
+    )
+    (previous_file := certificates.get_previous_file(Path(files.certificate_file))).mkdir()
+
+    node.start(initial_data_file=None)
+
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_renewal_problem)
+    with node.open_clinic() as clinic:
+        assert files.certificate_file in clinic.get_status().connection_problem
+        assert clinic.fetch_statement(300).statement.available_cents == 120
+        previous_file.rmdir()
+        gateway.wait_for_heartbeat(lambda heartbeat: not heartbeat.has_renewal_problem)
+        assert clinic.get_status().connection_problem is None
+
+
 def test_certificate_is_renewed_at_half_of_its_lifetime(node, gateway):
     files = node.config.tls
     request = certificates.create_signing_request(Path(files.key_file))

@@ -427,6 +427,25 @@ def test_ranking_keeps_the_budget_in_the_form(task, page):
     assert page.get_by_label("Budget").input_value() == "500"
 
 
+def test_clinic_sees_its_listing_buyers_reserve_and_who_paused_it(cluster, page):
+    config_option = "--config", cluster.state.get_process("s0001").config_file
+    run_lattice("seller", "approve", "--buyer", "b0000", *config_option)
+    run_lattice("seller", "pause", *config_option)
+    try:
+        wait_until(lambda: get_seller_status(cluster, "s0001").paused, "the exchange has the pause")
+        sign_in(page, cluster.state.seller_api_keys["s0001"])
+        page.goto("/console")
+        text = page.get_by_role("main").inner_text()
+    finally:
+        run_lattice("seller", "resume", *config_option)
+        run_lattice("seller", "approve", "--all-buyers", *config_option)
+
+    assert "Paused by the clinic." in text
+    assert get_seller_status(cluster, "s0001").commitment_id in text
+    assert page.locator("dt:text('Approved buyers') + dd").inner_text() == "b0000"
+    assert "0.441" in page.get_by_role("row", name="Reserve for a change").inner_text()
+
+
 def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster, page):
     epsilon = get_seller_status(cluster, "s0003").remaining_budget["spent_epsilon"]
     config_option = "--config", cluster.state.get_process("s0003").config_file
@@ -445,6 +464,8 @@ def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster, page):
     sign_in(page, cluster.state.seller_api_keys["s0003"])
     page.goto("/console")
     assert f"Epsilon {epsilon:.2f} of" in page.get_by_role("main").inner_text()
+    (batch,) = run_lattice_json("seller", "budget", *config_option)
+    assert f"{batch['pilot_rho']:.3f}" in page.get_by_role("row", name="Pilots").inner_text()
     assert page.locator(".tile", has_text="Audited rows").locator("strong").inner_text() == "0"
 
 

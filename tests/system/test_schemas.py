@@ -192,8 +192,12 @@ def test_both_listings_spend_one_budget(cluster, move):
     (budget,) = call_seller(cluster, "budget")
 
     assert move.first_budget["spent_epsilon"] < budget["spent_epsilon"] <= 10
-    assert 0 <= budget["sketch_rho"] < move.first_budget["sketch_rho"] - move.report["sketch_rho"]
-    assert 0 < budget["pilot_rho"] < move.first_budget["pilot_rho"] == move.report["pilot_rho"]
+    assert (move.report["sketch_rho"], budget["reserve_rho"]) == (0.125, 0)
+    names = ("sketch_rho", "pilot_rho", "reserve_rho")
+    assert sum(budget[x] for x in names) < sum(move.first_budget[x] for x in names) - 0.125
+    assert (
+        0 < budget["pilot_rho"] < move.first_budget["pilot_rho"] + 0.29 < move.report["pilot_rho"]
+    )
 
 
 def test_each_purchase_keeps_its_encoder_model_and_receipt_after_a_restart(cluster, client, move):

@@ -336,7 +336,7 @@ def change_stored_schema(
 ) -> None:
     """Move a stopped node and its records to another schema. They keep their spent budget.
 
-    The listing ends for ever. Try --dry-run first: it shows what the new one can afford.
+    The listing ends for ever, and the reserve pays for the new one. Try --dry-run first.
     """
     columns = _name_columns(label_column, patient_column, record_column, excluded_columns, encoding)
     with _open_clinic(config) as clinic, ExitStack() as stack:
@@ -671,6 +671,25 @@ def set_ceiling(
         _print_report(clinic.get_status(), as_json)
 
 
+@app.command("reserve")
+def set_reserve(
+    is_kept: Annotated[
+        bool,
+        typer.Option(
+            "--keep/--give-up",
+            help="--give-up is final for the records that have spent anything.",
+            show_default=False,
+        ),
+    ],
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep 30% of the budget for one change of encoder, or use it for pilots and training."""
+    with _open_clinic(config) as clinic:
+        clinic.set_reserve(is_kept=is_kept)
+        _print_report(clinic.get_status(), as_json)
+
+
 @app.command("status")
 def show_status(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
     """Show the connection, the listing and the policy."""
@@ -680,7 +699,7 @@ def show_status(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = Fal
 
 @app.command("budget")
 def show_budget(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
-    """Show each added file's spent epsilon, and the rho that it has left for each purpose."""
+    """Show each added file's spent epsilon, its rho left for each purpose, and its reserve."""
     with _open_clinic(config) as clinic:
         print_result(clinic.list_budgets(), as_json=as_json)
 

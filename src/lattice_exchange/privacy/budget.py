@@ -1,22 +1,25 @@
 """The rules of a lifetime privacy budget, kept per ingestion batch and purpose.
 
-Batches hold disjoint privacy units, so each has the whole ceiling to itself.
+Batches hold disjoint privacy units, so each has the whole ceiling to itself. A charge:
+
+1. Keeps its purpose within that purpose's share of the batch's `Allocation`.
+2. Keeps the batch's total within the ceiling less the reserve, even if another purpose is over
+   its share, as after a lower ceiling or a restore. So no allocation can exceed the ceiling.
 """
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import get_args
 
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ZERO_CURVE, Curve
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION, Allocation
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway.message_types import Purpose
 from lattice_exchange.protocol.gateway.seller_messages import Spending
 
 PURPOSES: tuple[Purpose, ...] = get_args(Purpose)
-SHARES: dict[Purpose, float] = {"sketch": 0.22, "pilot": 0.63, "training": 0.15}
-FIRST_RELEASE_SHARES: dict[Purpose, float] = {"sketch": 0.33, "pilot": 0.52, "training": 0.15}
 MIN_CEILING_EPSILON = 1.0
 MAX_CEILING_EPSILON = 50.0
 
@@ -26,12 +29,13 @@ class PrivacyBudget:
     """A ceiling and what has been charged against it.
 
     Attributes:
-        first_release_batch_ids: The batches that keep `FIRST_RELEASE_SHARES`.
+        allocations: By batch ID. Any other batch has `default_allocation`.
     """
 
     ceiling_epsilon: float
     spending: tuple[Spending, ...] = ()
-    first_release_batch_ids: frozenset[int] = frozenset()
+    allocations: Mapping[int, Allocation] = field(default_factory=dict)
+    default_allocation: Allocation = DEFAULT_ALLOCATION
 
     @cached_property
     def order(self) -> int:
@@ -53,17 +57,19 @@ class PrivacyBudget:
 
     def get_share_rho(self, batch_id: int, purpose: Purpose) -> float:
         """Return the part of `total_rho` that one batch may spend on `purpose`."""
-        shares = FIRST_RELEASE_SHARES if batch_id in self.first_release_batch_ids else SHARES
-        return shares[purpose] * self.total_rho
+        return self._get_allocation(batch_id).get_share(purpose) * self.total_rho
 
     def compute_remaining_rho(self, batch_id: int, purpose: Purpose) -> float:
         """Return the largest rho that `charge_batches` would accept for one batch."""
-        order, total_rho = self.order, self.total_rho
-        purpose_rho = accounting.get_rho(self.get_spending(batch_id, purpose).divergences, order)
-        # After the ceiling was lowered, another purpose may have exceeded its share.
-        batch_rho = accounting.get_rho(self._sum_curves(batch_id), order)
-        share_rho = self.get_share_rho(batch_id, purpose)
-        return max(0.0, min(share_rho - purpose_rho, total_rho - batch_rho))
+        spent = self.get_spending(batch_id, purpose).divergences
+        share_rho = self.get_share_rho(batch_id, purpose) - accounting.get_rho(spent, self.order)
+        reserve_rho = self._get_allocation(batch_id).reserve * self.total_rho
+        return max(0.0, min(share_rho, self._compute_unspent_rho(batch_id) - reserve_rho))
+
+    def compute_reserve_rho(self, batch_id: int) -> float:
+        """Return what a change of schema would add to the batch's remaining rho."""
+        reserve_rho = self._get_allocation(batch_id).reserve * self.total_rho
+        return max(0.0, min(reserve_rho, self._compute_unspent_rho(batch_id)))
 
     def compute_spent_epsilon(self, batch_id: int) -> float:
         """Return the epsilon of all releases about one batch."""
@@ -102,6 +108,12 @@ class PrivacyBudget:
                 batch_id, purpose, curve, spent.release_count + release_count
             )
         return replace(self, spending=tuple(entries[key] for key in sorted(entries)))
+
+    def _get_allocation(self, batch_id: int) -> Allocation:
+        return self.allocations.get(batch_id, self.default_allocation)
+
+    def _compute_unspent_rho(self, batch_id: int) -> float:
+        return self.total_rho - accounting.get_rho(self._sum_curves(batch_id), self.order)
 
     def _sum_curves(self, batch_id: int) -> Curve:
         curves = (self.get_spending(batch_id, purpose).divergences for purpose in PURPOSES)

@@ -17,10 +17,13 @@ from lattice_exchange.privacy.noise import (
     select_noisy_maximum,
 )
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 
 # A release costs at most this share of the remaining training budget, and at most this rho over
 # the number of units, since a larger table needs less for the same relative error.
 _MAX_BUDGET_SHARE, _UNIT_RHO = 0.3, 20.0
+# A smaller table affords neither jobs nor audits, so its counts may use more of their budgets.
+_MAX_SMALL_UNIT_COUNT, _SMALL_TRAINING_SHARE = 1_500, 0.95
 # A batch with less left is not counted, because it would set the noise for all others.
 _MIN_REMAINING_RHO = 1e-4
 # The shares of a release's rho. They sum to 1.
@@ -48,17 +51,31 @@ class NoisyClassCounts(NamedTuple):
     bound_exponents: IntArray
 
 
-def plan_count_cost(
-    budget: PrivacyBudget, unit_counts: Mapping[int, int]
-) -> tuple[tuple[int, ...], float]:
-    """Return which batches with these noisy `unit_counts` pay for a release, and its rho."""
-    remaining_rhos = {
-        key: rho
-        for key in unit_counts
-        if (rho := budget.compute_remaining_rho(key, "training")) >= _MIN_REMAINING_RHO
-    }
-    max_rho = _MAX_BUDGET_SHARE * min(remaining_rhos.values(), default=0.0)
-    return tuple(remaining_rhos), min(max_rho, _UNIT_RHO / max(sum(unit_counts.values()), 1))
+class CountCost(NamedTuple):
+    """The batches that pay `rho` for a release, from their budget for `purpose`."""
+
+    paying_ids: tuple[int, ...]
+    rho: float
+    purpose: TrainingPurpose
+
+
+def plan_count_cost(budget: PrivacyBudget, unit_counts: Mapping[int, int]) -> CountCost:
+    """Plan a release for the batches that have these noisy `unit_counts`."""
+    unit_count = max(sum(unit_counts.values()), 1)
+
+    def plan_purpose(purpose: TrainingPurpose, budget_share: float) -> CountCost:
+        rhos = {key: budget.compute_remaining_rho(key, purpose) for key in unit_counts}
+        rhos = {key: rho for key, rho in rhos.items() if rho >= _MIN_REMAINING_RHO}
+        max_rho = budget_share * min(rhos.values(), default=0.0)
+        return CountCost(tuple(rhos), min(max_rho, _UNIT_RHO / unit_count), purpose)
+
+    if unit_count > _MAX_SMALL_UNIT_COUNT:
+        return plan_purpose("training", _MAX_BUDGET_SHARE)
+    costs = [plan_purpose("training", _SMALL_TRAINING_SHARE)]
+    # The first pilots keep their whole budget.
+    if any(budget.get_spending(key, "pilot").release_count for key in unit_counts):
+        costs.append(plan_purpose("pilot", _MAX_BUDGET_SHARE))
+    return max(costs, key=lambda cost: (len(cost.paying_ids), cost.rho))
 
 
 def draw_class_counts(

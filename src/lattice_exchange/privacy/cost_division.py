@@ -16,7 +16,7 @@ from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 # Keeps the rounded product of a share and a cost within a batch's remainder.
 _ROUNDING_MARGIN = 1 - 1e-12
 # At the default ceiling, the first generation has rho 0.40 and 0.16.
-_PILOT_SHARE, _MIXTURE_SHARE = 0.43, 0.17
+_PILOT_SHARE, _MIXTURE_SHARE = 0.602, 0.238
 # Beyond this many units, the pilots' share falls by this power (journal/pilot-budget.md).
 _MAX_FULL_SHARE_UNIT_COUNT, _SIZE_EXPONENT = 200_000, 0.75
 

@@ -8,7 +8,6 @@ each query, such a run has epsilon 2k / b, and a pure epsilon costs rho epsilon^
 from lattice_exchange.privacy.noise import sample_discrete_laplace
 from lattice_exchange.privacy.sketch_budget import SIZE_TEST_SCALE
 
-# A batch that passes is closed even if it is too small, so this many scales are added.
 _MARGIN_SCALE_COUNT = 4
 
 
@@ -17,6 +16,6 @@ def draw_size_test_noise(records_per_unit: int) -> int:
     return sample_discrete_laplace(SIZE_TEST_SCALE * records_per_unit)
 
 
-def compute_size_threshold(required_count: int, records_per_unit: int) -> int:
-    """Return the threshold at which a passing batch usually has `required_count` records."""
-    return required_count + _MARGIN_SCALE_COUNT * SIZE_TEST_SCALE * records_per_unit
+def compute_size_margin(records_per_unit: int) -> int:
+    """Return the number of records by which the test rarely errs."""
+    return _MARGIN_SCALE_COUNT * SIZE_TEST_SCALE * records_per_unit

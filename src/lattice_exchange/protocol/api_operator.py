@@ -193,7 +193,11 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
         copied_segment_count: Listed segments that repeat earlier ones, and are not credited.
         quotable: Whether the answering node would include the seller in a quote now.
         pending_pilot_count: Planned pilots that have neither finished nor been abandoned.
-        connection_problem: Why its node is refused, or that it has a second one.
+        connection_problem: Why its node is refused, that it has a second one, or that it cannot
+            renew its certificate.
+        paused_by: Who has caused `paused`.
+        approved_buyer_ids: None if a connected node approves all buyers. Only the seller's own
+            status has them.
     """
 
     seller_id: str
@@ -212,6 +216,8 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
     pending_pilot_count: int = 0
     remaining_budget: dict[str, float] = {}
     connection_problem: str | None = None
+    paused_by: tuple[Literal["operator", "clinic"], ...] = ()
+    approved_buyer_ids: tuple[str, ...] | None = None
 
 
 class NodeStatus(msgspec.Struct, frozen=True):

@@ -15,7 +15,7 @@ from lattice_exchange.seller.records import commit_plan
 from lattice_exchange.seller.records.commit_plan import ClassStatus, CommitPlan
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.recovery import recover_store
-from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state import reserves, segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.connection import read_connection_status
@@ -43,6 +43,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
         has_pending_request: The exchange has not yet acknowledged a change of the listing.
         is_erasure_pending: Nor an erasure, which a restore of the whole machine would undo.
         record_count: The sum of the next three counts, which `classes` gives for each class.
+        keeps_reserve: Whether each new batch reserves budget for a change of encoder.
         pause_reason: Why it is paused, unless only the clinic has paused it.
     """
 
@@ -69,6 +70,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     approved_purposes: tuple[str, ...]
     min_price_cents: int
     ceiling_epsilon: float
+    keeps_reserve: bool
     schema_version: int | None
     classes: list[ClassStatus]
 
@@ -79,6 +81,7 @@ class BatchBudget(msgspec.Struct, frozen=True):
     Attributes:
         batch_id: Its `export_id`.
         budget_id: The ID of its batch, whose exports share these amounts.
+        reserve_rho: What only a change of schema can use.
         spent_mixture_rho: What its mixtures have taken from the pilot budget.
     """
 
@@ -92,6 +95,7 @@ class BatchBudget(msgspec.Struct, frozen=True):
     sketch_rho: float
     pilot_rho: float
     training_rho: float
+    reserve_rho: float
     spent_mixture_rho: float
 
 
@@ -126,7 +130,7 @@ class Clinic:
                 seller_id=self.config.seller_id,
                 is_running=is_node_running(self.state.directory),
                 connected_gateway_url=connection.gateway_url,
-                connection_problem=connection.problem,
+                connection_problem=connection.problem or settings.renewal_problem,
                 commitment_id=segments.find_quotable_id(self.state),
                 is_enrolling=segments.is_enrolling(self.state),
                 enrollment_problem=problem,
@@ -147,6 +151,7 @@ class Clinic:
                 approved_purposes=settings.policy.approved_purposes,
                 min_price_cents=settings.policy.min_price_cents,
                 ceiling_epsilon=settings.ceiling_epsilon,
+                keeps_reserve=settings.allocation.reserve > 0,
                 schema_version=load_schema(self.state).version if settings.schema_hash else None,
                 classes=classes,
             )
@@ -171,6 +176,7 @@ class Clinic:
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),
                 training_rho=budget.compute_remaining_rho(batch.batch_id, "training"),
+                reserve_rho=budget.compute_reserve_rho(batch.batch_id),
                 spent_mixture_rho=sum((x.get_batch_rho(batch.batch_id) for x in mixtures), 0.0),
             )
             for batch in batches
@@ -234,6 +240,13 @@ class Clinic:
                     settings.enrollment_problem = (
                         f"the new ceiling has cancelled the queued `commit`: {'; '.join(omissions)}"
                     )
+
+    def set_reserve(self, *, is_kept: bool) -> None:
+        """Give up the reserve for a change of encoder, or keep it again for unused batches."""
+        with self.state.open_transaction():
+            (reserves.keep_later_reserves if is_kept else reserves.give_up_reserves)(self.state)
+            with self.state.edit_settings() as settings:
+                settings.decision_count += 1
 
     def plan_commit(self) -> CommitPlan:
         """Return what `request_commit` would list, buffer, leave out and cost."""

@@ -52,7 +52,7 @@ RoundHandler = Callable[[PilotPlan, Participant, RoundRequest, Table, np.random.
 """Returns a seller's update. The default is `answer_round`, an unmodified node."""
 
 # A patient's lifetime budget for pilots at the default ceiling.
-PILOT_RHO = 0.93
+PILOT_RHO = 0.6643
 _MIN_CLASS_ROW_COUNT = 32
 _BLOCK_ROW_COUNT = 2_048
 

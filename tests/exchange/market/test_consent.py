@@ -234,6 +234,22 @@ async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(
 
 
 @run_with_market()
+async def test_status_shows_a_failed_renewal_and_only_to_the_seller_its_buyers(market):
+    seller, statuses = await market.add_seller(), market.nodes[0].seller_statuses
+    seller.is_sending_heartbeats = False
+    heartbeat = messages.Heartbeat(None, EXCLUDING_POLICY, BUDGET, has_renewal_problem=True)
+    await seller.channel.send_notification(heartbeat)
+    await seller.send_request(messages.Hello(), messages.Welcome)
+
+    (status,) = await statuses.list_seller_statuses([seller.seller_id])
+
+    assert "cannot renew its certificate" in status.connection_problem
+    assert status.approved_buyer_ids is None
+    own_status = await statuses.get_own_status(seller.seller_id)
+    assert own_status.approved_buyer_ids == EXCLUDING_POLICY.approved_buyer_ids
+
+
+@run_with_market()
 async def test_status_shows_no_spending_that_a_crash_of_the_node_would_lose(market):
     seller, node = await market.add_seller(), market.nodes[0]
     budget = replace(BUDGET, spent_epsilon=7.0)

@@ -26,7 +26,9 @@ from tests.exchange.market.purchases.test_delivery import (
     wait_for_solo_pilots,
 )
 
-OTHER_BUDGET = Budget(8, 0.01, 0.02, 0.03, 0.3, 0.04, 9.0, 20.0, 1e-9, 0.3, 0.4, unit_count=200)
+OTHER_BUDGET = Budget(
+    8, 0.01, 0.02, 0.03, 0.3, 0.04, 9.0, 20.0, 1e-9, 0.3, 0.4, 200, reserve_rho=0.1
+)
 
 
 @pytest.fixture(autouse=True)

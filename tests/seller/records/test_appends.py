@@ -8,7 +8,7 @@ import pytest
 
 from lattice_exchange.audit.enrollment_proof.verdict import compute_verdict_curve
 from lattice_exchange.privacy import accounting
-from lattice_exchange.privacy.budget import SHARES
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION
 from lattice_exchange.privacy.sketch_budget import SIZE_TEST_RHO
 from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
@@ -189,7 +189,7 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
     }
     assert max(sketched_rows.values()) == 1
     assert all(loss <= charges[first_batch_ids[patient]] for patient, loss in losses.items())
-    assert 0.24 < max(losses.values()) <= SHARES["sketch"] * budget.total_rho
+    assert 0.24 < max(losses.values()) <= DEFAULT_ALLOCATION.sketch * budget.total_rho
     # Training samples one row of each unit, and charges the unit's budget batch.
     metadata = store.map_metadata()[store.map_rows().any(axis=1)]
     patients = [patient_by_row[row] for row in list_records(store.map_rows())]

@@ -61,7 +61,7 @@ def test_first_patients_spend_as_much_with_many_exports_as_with_few(tmp_path):
     assert few.segment_count == many.segment_count == 3
     assert many.batch_count <= 6
     assert many.checkpoint_byte_count < 2 * few.checkpoint_byte_count
-    assert sum(many.spent_rhos.values()) == pytest.approx(sum(few.spent_rhos.values()), rel=0.1)
+    assert many.spent_rhos[::50] == pytest.approx(few.spent_rhos, rel=0.1)
 
 
 def test_no_number_of_exports_reaches_the_limit_on_batches(state, monkeypatch):
@@ -201,13 +201,12 @@ def test_sizes_that_an_erasure_has_outdated_are_paid_for_once(state):
 
 def write_format_4(state):
     """Store each batch with the fields of its only export, as release 0.5.0 did."""
-    documents = [
-        (msgspec.msgpack.encode(msgspec.structs.asdict(x) | {"source": "a.npz"}), x.batch_id)
-        for x in (
-            msgspec.structs.replace(batch, checkpoint_id=None, committed_stop_index=0)
-            for batch in state.get_all(Batch)
-        )
-    ]
+    documents = []
+    for batch in state.get_all(Batch):
+        fields = msgspec.structs.asdict(batch) | {"source": "a.npz"}
+        for name in ("allocation", "checkpoint_id", "committed_stop_index", "size_test_noise"):
+            del fields[name]
+        documents.append((msgspec.msgpack.encode(fields), batch.batch_id))
     with closing(sqlite3.connect(state.directory / "state.sqlite")) as database, database:
         database.executemany(
             "UPDATE documents SET value = ? WHERE kind = 'Batch' AND key = ?", documents

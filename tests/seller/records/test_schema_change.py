@@ -285,7 +285,8 @@ def test_second_listing_pays_from_what_the_first_has_left(node, gateway, commitm
         recorder = CrashRecorder(state)
         with recorder.record_steps():
             assert move_selection(state, ALL_ROWS) == plan
-        assert Accountant(state).get_budget() == first_budget
+        moved_budget = Accountant(state).get_budget()
+        assert moved_budget.spending == first_budget.spending
         request_commit(open_store(state))
 
     moved_states = set()
@@ -307,17 +308,17 @@ def test_second_listing_pays_from_what_the_first_has_left(node, gateway, commitm
     gateway.enroll_node(2)
     first, second = (decode_manifest(gateway.wait_for_manifest(x)).header for x in (1, 2))
     assert (second.schema_hash, second.rho) == (NEW_SCHEMA.hash, plan.sketch_rho)
-    assert (first.rho, second.rho) == (0.25, 0.03)
+    assert (first.rho, second.rho) == (0.25, 0.125)
     assert gateway.audit_possession() is True
     assert isinstance(gateway.send_request(build_open_request(commitment_id)), RefusalCode)
     with closing(SellerState(node.data_directory)) as state:
         budget = Accountant(state).get_budget()
-    remaining_rhos = [x.compute_remaining_rho(batch_id, "sketch") for x in (first_budget, budget)]
+    remaining_rhos = [x.compute_remaining_rho(batch_id, "sketch") for x in (moved_budget, budget)]
     assert 0 < remaining_rhos[1] < remaining_rhos[0] - second.rho
     assert first.rho + second.rho < budget.get_share_rho(batch_id, "sketch")
 
 
-def test_lower_first_ceiling_reserves_an_equal_second_sketch(node, gateway):
+def test_raised_ceiling_pays_for_a_better_second_sketch(node, gateway):
     with closing(Clinic(node.config)) as clinic:
         clinic.set_ceiling(7.0)
         node.start()
@@ -333,7 +334,7 @@ def test_lower_first_ceiling_reserves_an_equal_second_sketch(node, gateway):
         gateway.enroll_node(2)
         (budget,) = clinic.list_budgets()
     rhos = [decode_manifest(gateway.wait_for_manifest(x)).header.rho for x in (1, 2)]
-    assert rhos == [0.125, report.sketch_rho] == [0.125, 0.125]
+    assert rhos == [0.125, report.sketch_rho] == [0.125, 0.25]
     assert budget.sketch_rho > 0
 
 

@@ -33,6 +33,7 @@ from tests.seller.harness import (
     erase_selection,
     list_batch_ids,
 )
+from tests.seller.records.test_appends import spend_remaining_budget
 
 RHO = 0.16
 
@@ -168,7 +169,8 @@ def test_one_charge_covers_a_bounded_number_of_computations(node, gateway):
     assert get_budget(node).spent_mixture_rho == RHO
 
 
-def test_retry_of_a_mixture_repeats_its_noise_or_is_charged(node, gateway):
+@pytest.mark.parametrize("is_exhausted", [False, True])
+def test_retry_of_a_mixture_repeats_its_noise_or_is_charged(node, gateway, is_exhausted):
     node.start("tests.seller.leaky_node", "InterruptedMixtureEngine")
     table_id, initial = gateway.enroll_node(), get_budget(node)
     request = MixtureRequest("solo-1", table_id, rho := 0.6 * initial.training_rho)
@@ -184,8 +186,17 @@ def test_retry_of_a_mixture_repeats_its_noise_or_is_charged(node, gateway):
     first, second, third = ((node.directory / f"attempt-{x}").read_bytes() for x in (1, 2, 3))
     assert first == second != third
     assert get_budget(node).training_rho == pytest.approx(initial.training_rho - rho)
+    if is_exhausted:
+        with node.open_clinic() as clinic:
+            spend_remaining_budget(gateway, clinic, table_id, "training")
+    remaining_rho = get_budget(node).training_rho
     node.restart()
-    assert gateway.send_request(request) == MixtureAnswer()
+    assert (gateway.send_request(request) == MixtureAnswer()) == is_exhausted
+    retry_rho = remaining_rho - get_budget(node).training_rho
+    assert retry_rho == pytest.approx(0 if is_exhausted else 0.75 * remaining_rho)
+    with node.open_clinic() as clinic:
+        (release,) = clinic.state.get_all(MixtureRelease)
+    assert is_exhausted or release.retry_rho == pytest.approx(retry_rho)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="it sorts every stored record")

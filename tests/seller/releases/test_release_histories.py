@@ -70,6 +70,7 @@ class History:
             *(self.add_unnamed_records, self.assign_ids, self.change_schema),
             *(self.correct_labels, self.correct_patients, self.correct_patients),
             *(self.undo_correction, self.erase_patients, self.erase_batch, self.withdraw_batch),
+            *(self.add_small_exports, self.give_up_reserve),
         ]
         return [self.add_returning_patients, *self.random.sample(steps, len(steps))]
 
@@ -113,6 +114,13 @@ class History:
 
     def add_returning_patients(self):
         self.add_batch(self.draw_patients(2_000))
+
+    def add_small_exports(self):
+        for _ in range(3):
+            self.add_batch(np.append(self.draw_patients(20), self.create_patients(20)))
+
+    def give_up_reserve(self):
+        self.clinic.set_reserve(is_kept=False)
 
     def add_unnamed_records(self):
         self.add_batch(np.full(self.random.choice([1_000, 7_000]), UNASSIGNED))
@@ -236,6 +244,9 @@ class History:
             charged_rhos = np.full(len(metadata), np.inf)
             for batch_id in set(budget_ids[self.is_stored].tolist()) - {NO_BUDGET}:
                 assert budget.compute_spent_epsilon(batch_id) <= budget.ceiling_epsilon
+                allocation = self.state.get_batch(batch_id).allocation
+                expected_rho = allocation.reserve * budget.total_rho
+                assert budget.compute_reserve_rho(batch_id) == pytest.approx(expected_rho)
                 spending = budget.get_spending(batch_id, purpose)
                 charged_rhos[budget_ids == batch_id] = get_rho(spending.divergences, budget.order)
             is_overspent = self.sum_patient_rhos(purpose) > charged_rhos * 1.001 + 1e-9

@@ -112,7 +112,9 @@ def test_counts_that_the_exchange_returns_do_not_set_the_padding(clinic, node, m
 
     add_new_records(state, 3_000, seed=2, patients=PATIENTS)
     clinic.request_commit()
-    monkeypatch.setattr(stored_counts, "plan_count_cost", lambda *_: ((), 0.0))
+    monkeypatch.setattr(
+        stored_counts, "plan_count_cost", lambda *_: stored_counts.CountCost((), 0.0, "training")
+    )
     update_stored_counts(RecordStore(state, SCHEMA))
 
     assert get_rows_per_unit() < 100

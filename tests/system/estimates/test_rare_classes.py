@@ -77,7 +77,7 @@ def test_later_rare_class_is_piloted_predicted_and_delivered(tmp_path):
     area = roc_auc_score(validation[1], estimator.predict_proba(validation[0].astype(float))[:, 1])
     assert plan.action == "buffer"
     assert (
-        plan.spent_epsilon + 0.5 < spent_epsilon == pytest.approx(plan.epsilon_after_pilots, 0.02)
+        plan.spent_epsilon + 0.25 < spent_epsilon == pytest.approx(plan.epsilon_after_pilots, 0.02)
     )
     assert quote.gain_interval[0] <= truth.get_gain("auroc") <= quote.gain_interval[1]
     assert quote.predicted_gain == pytest.approx(truth.get_gain("auroc"), abs=4)

@@ -11,6 +11,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
     MAX_EXPECTED_BATCH_SIZE,
     MAX_ROUND_WORK,
 )
+from lattice_exchange.simulation.evidence import PILOT_RHO
 from lattice_exchange.valuation.pilots.coordinator import (
     apply_round,
     decode_parameters,
@@ -34,7 +35,7 @@ PLAN = plan_training_job("job", CANDIDATES, Architecture(16, 16, 3))
     ("row_count", "pilot_count"), [(100, 1), (1_000, 2), (20_000, 2), (2_000_000, 2)]
 )
 def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count, pilot_count):
-    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.8), LINEAR)
+    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, PILOT_RHO), LINEAR)
 
     costs = [
         compute_training_rho(
@@ -47,16 +48,16 @@ def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count, pilot_cou
     ]
     assert costs == [plan.participants[0].rho for plan in plans]
     assert len(costs) == pilot_count
-    assert sum(costs) <= 0.6 * 0.8
+    assert sum(costs) <= 0.4
 
 
 @pytest.mark.parametrize(("row_count", "max_rho"), [(20_000, 0.4), (1_000_000, 0.12)])
 def test_solo_pilots_and_the_mixture_fit_one_generation(row_count, max_rho):
-    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.93), WIDE_LINEAR)
+    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, PILOT_RHO), WIDE_LINEAR)
 
     pilot_rho = sum(plan.participants[0].rho for plan in plans)
     assert 0.95 * max_rho < pilot_rho <= max_rho
-    assert pilot_rho + 0.93 * divide_generation_budget(row_count).mixture <= 0.56
+    assert pilot_rho + PILOT_RHO * divide_generation_budget(row_count).mixture <= 0.56
 
 
 @pytest.mark.parametrize("row_count", [1, 3_000, 20_000, 700_000, 2_000_000])
@@ -64,7 +65,7 @@ def test_solo_pilots_and_the_mixture_fit_one_generation(row_count, max_rho):
 def test_solo_pilots_stay_within_the_limits_of_a_node(row_count, unit_ratio):
     unit_count = unit_ratio * row_count
     plans = plan_solo_pilots(
-        PilotCandidate("s", "c", row_count, 0.93, unit_count=unit_count), WIDE_LINEAR
+        PilotCandidate("s", "c", row_count, PILOT_RHO, unit_count=unit_count), WIDE_LINEAR
     )
 
     assert plans

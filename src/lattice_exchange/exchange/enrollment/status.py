@@ -22,6 +22,10 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
 
 _State = Literal["admitted", "enrolling", "listed", "rejected", "delisted", "locked"]
+_RENEWAL_PROBLEM = (
+    "the clinic's node cannot renew its certificate, and needs a new join token once that expires; "
+    "`lattice seller status` names the cause"
+)
 
 
 @dataclass(kw_only=True)
@@ -65,6 +69,13 @@ class SellerStatusReader:
             for key in seller_ids
         ]
 
+    async def get_own_status(self, seller_id: str) -> SellerStatus:
+        """Return the status that the seller itself is shown."""
+        (status,) = await self.list_seller_statuses([seller_id])
+        presence = self.presence.sellers.get(seller_id)
+        buyer_ids = presence.heartbeat.policy.approved_buyer_ids if presence else None
+        return msgspec.structs.replace(status, approved_buyer_ids=buyer_ids)
+
     async def _store_heartbeats(self) -> None:
         """After a crash of this node, the next status would otherwise show less spending."""
         try:
@@ -100,6 +111,7 @@ class SellerStatusReader:
             state=state,
             reason=reason,
             paused=is_paused,
+            paused_by=("operator",) if is_paused else (),
             connection_problem=self.presence.describe_connection_problem(seller_id),
         )
         if listing and (commitment := self.evidence.find_commitment(listing.commitment_id)):
@@ -121,6 +133,9 @@ class SellerStatusReader:
             status,
             online=presence.is_responsive,
             paused=is_paused or presence.heartbeat.policy.paused,
+            paused_by=status.paused_by + (("clinic",) if presence.heartbeat.policy.paused else ()),
+            connection_problem=status.connection_problem
+            or (_RENEWAL_PROBLEM if presence.heartbeat.has_renewal_problem else None),
             node_id=presence.node_id,
             pending_pilot_count=int(
                 state == "listed" and (presence.has_pilots_due or is_heartbeat_behind)
@@ -129,6 +144,7 @@ class SellerStatusReader:
                 "sketch_rho": budget.sketch_rho,
                 "pilot_rho": budget.pilot_rho,
                 "training_rho": budget.training_rho,
+                "reserve_rho": budget.reserve_rho,
                 "spent_epsilon": budget.spent_epsilon,
                 "ceiling_epsilon": budget.ceiling_epsilon,
             },

@@ -27,8 +27,7 @@ ReviewCount = Annotated[
 @implement_route(api_routes.GET_SELLER_STATUS)
 async def get_seller_status(call: ApiCall) -> SellerStatus:
     """Return the caller's listing, connection, pilots and remaining privacy budget."""
-    (status,) = await call.services.seller_statuses.list_seller_statuses([call.identity.party_id])
-    return status
+    return await call.services.seller_statuses.get_own_status(call.identity.party_id)
 
 
 @implement_route(api_routes.LIST_SELLER_AUDITS)

@@ -11,7 +11,8 @@ import msgspec
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
-from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION
+from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.cost_division import divide_generation_budget
 from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
 from lattice_exchange.privacy.table_changes import (
@@ -23,6 +24,7 @@ from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     MIN_GENERATION_REMAINDER,
     PilotCandidate,
+    compute_outcome_share,
     plan_outcome_pilot,
     plan_solo_pilots,
 )
@@ -59,7 +61,7 @@ def credit_pilot(
     row_count = sketch.credited_row_count
     sketch_rho = max(segment.header.rho for segment in sketch.segments)
     budget_share = min(1.0, _RHO_STEP_FACTOR * sketch_rho / get_published_rho(row_count))
-    default_rho = SHARES["pilot"] * PrivacyBudget(DEFAULT_EPSILON).total_rho
+    default_rho = DEFAULT_ALLOCATION.pilot * PrivacyBudget(DEFAULT_EPSILON).total_rho
     audited = PilotCandidate("", "", row_count, budget_share * default_rho)
     linear = msgspec.structs.replace(result.architecture, hidden_units=0)
     sizes = [
@@ -115,7 +117,7 @@ def _compute_least_remainder(
     Its clinic could pay for its sketch. With k records a patient, it has k times fewer units and
     k**2 times that budget. Other segments only add to an audit's effective size.
     """
-    min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])
+    min_rho = sketch_rho * DEFAULT_ALLOCATION.pilot / (MAX_SKETCH_SHARE * DEFAULT_ALLOCATION.sketch)
     for _ in range(earlier_generation_count):
         min_rho = _subtract_generation(min_rho)
     least = PilotCandidate("", "", row_count, min_rho)
@@ -136,7 +138,8 @@ def _count_auditable_generations(remainder: PilotCandidate, solo: PilotResult) -
 
 
 def _can_afford_audit(candidate: PilotCandidate, solo: PilotResult) -> bool:
-    remaining_rho = _AUDIT_BUDGET_MARGIN * (candidate.remaining_rho - _TABLE_TEST_MARGIN_RHO)
+    remaining_rho = candidate.remaining_rho - _TABLE_TEST_MARGIN_RHO
+    remaining_rho *= min(_AUDIT_BUDGET_MARGIN, 1 - compute_outcome_share(remaining_rho))
     # The pilot stays on sale after an erasure of this share.
     row_count = int((1 - MAX_ERASED_SHARE) * candidate.row_count)
     plan = plan_outcome_pilot(

@@ -68,7 +68,6 @@ def _group_batches(state: SellerState, batches: list[Batch]) -> list[list[Batch]
     id_sets: list[Collection[int]] = [
         lost.successor_ids,
         (state.get_document(UnreportedBatches) or UnreportedBatches()).batch_ids,
-        state.get_settings().first_release_batch_ids,
     ]
     for segment in state.list_segments(*documents.LIVE_STATES):
         id_sets += [segment.unit_counts, segment.covered_batch_ids]
@@ -85,7 +84,7 @@ def _group_batches(state: SellerState, batches: list[Batch]) -> list[list[Batch]
     def describe_batch(batch: Batch) -> Hashable:
         if not (batch.is_committed and batch.noisy_size and batch.batch_id in released_ids):
             return batch.batch_id
-        flags = batch.is_erased, batch.is_withdrawn, batch.is_selection_final
+        flags = batch.is_erased, batch.is_withdrawn, batch.is_selection_final, batch.allocation
         return batch.max_records_per_patient, flags, *(batch.batch_id in x for x in id_sets)
 
     return [list(group) for _, group in itertools.groupby(batches, describe_batch)]

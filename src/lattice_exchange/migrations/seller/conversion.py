@@ -45,6 +45,7 @@ def convert_state(state: SellerState, version: int, metadata_file: Path) -> None
             _convert_to_format_4(state, version, metadata_file)
         format_4.convert_documents(state)
         batch_merging.merge_batches(state)
+        format_4.assign_allocations(state)
         state.mark_format_current()
     for directory in state.directory.glob("records/undone-*"):
         shutil.rmtree(directory)

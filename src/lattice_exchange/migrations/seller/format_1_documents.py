@@ -3,6 +3,7 @@
 import msgspec
 
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
+from lattice_exchange.migrations.seller import format_4
 from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
@@ -55,12 +56,11 @@ def convert_documents(state: SellerState) -> None:
         state.put_document(_convert_batch(batch, budget, kept_segment), batch.batch_id)
     state.put_document(listing)
     # They need another sketch, for which the smaller share of later releases may not suffice.
-    sketched_ids = frozenset(
+    sketched_ids = {
         x.batch_id for x in budget.spending if x.purpose == "sketch" and x.release_count
-    )
+    }
     listed_ids = kept_segment.unit_counts if kept_segment and kept_segment.segment_id else {}
-    settings.first_release_batch_ids = sketched_ids.difference(listed_ids)
-    state.put_document(settings)
+    format_4.keep_first_allocation(state, sketched_ids.difference(listed_ids))
 
 
 def _select_kept_commitment(commitments: list[Commitment]) -> Commitment | None:

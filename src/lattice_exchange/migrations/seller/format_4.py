@@ -1,12 +1,20 @@
 """Converts the documents of format 4, in which each added file was a batch."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
+from lattice_exchange.privacy.accounting import get_rho
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION, Allocation
+from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import CountRelease, Export
 from lattice_exchange.seller.state.segments import get_committed_stop_index
+
+_FIRST_ALLOCATION = Allocation(sketch=0.33, pilot=0.52, training=0.15)
+_FORMER_PILOT_SHARE = 0.63
 
 
 class Batch(documents.Batch):
@@ -17,8 +25,27 @@ class Batch(documents.Batch):
     mean_excess: float = 0.0
 
 
+class Settings(documents.Settings):
+    """That of formats 2 to 4.
+
+    Attributes:
+        first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
+    """
+
+    first_release_batch_ids: frozenset[int] = frozenset()
+
+
+def keep_first_allocation(state: SellerState, batch_ids: Collection[int]) -> None:
+    """Give `batch_ids` the allocation of release 0.1.0."""
+    for batch in state.get_all(Batch):
+        if batch.batch_id in batch_ids:
+            state.put_document(replace(batch, allocation=_FIRST_ALLOCATION), batch.batch_id)
+
+
 def create_exports(state: SellerState) -> None:
-    """Store one export for each batch. Call this before any batch is stored again."""
+    """Store one export for each batch. Call this before a batch or `Settings` is stored."""
+    for settings in state.get_all(Settings):
+        keep_first_allocation(state, settings.first_release_batch_ids)
     for batch in state.get_all(Batch):
         export = Export(
             export_id=batch.batch_id,
@@ -48,3 +75,23 @@ def convert_documents(state: SellerState) -> None:
     if (release := state.get_document(CountRelease)) and release.inputs:
         release.inputs = replace(release.inputs, stop_index=get_committed_stop_index(state))
         state.put_document(release)
+
+
+def assign_allocations(state: SellerState) -> None:
+    """Give each batch the default allocation, or as much of its reserve as is still free."""
+    budget = Accountant(state).get_budget()
+    for batch in state.get_all(documents.Batch):
+        if batch.allocation == DEFAULT_ALLOCATION:
+            batch.allocation = _select_allocation(budget, batch.batch_id)
+            state.put_document(batch, batch.batch_id)
+
+
+def _select_allocation(budget: PrivacyBudget, batch_id: int) -> Allocation:
+    """The exchange expects a piloted batch to afford audits from its former pilot share."""
+    is_piloted = budget.get_spending(batch_id, "pilot").release_count > 0
+    training_rho = get_rho(budget.get_spending(batch_id, "training").divergences, budget.order)
+    sketch, pilot = DEFAULT_ALLOCATION.sketch, DEFAULT_ALLOCATION.pilot
+    pilot = _FORMER_PILOT_SHARE if is_piloted else pilot
+    free_share = 1 - sketch - pilot
+    training = min(max(training_rho / budget.total_rho, DEFAULT_ALLOCATION.training), free_share)
+    return Allocation(sketch, pilot, training, reserve=free_share - training)

@@ -286,6 +286,7 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
         is_enrolling: The seller is preparing or proving a commitment.
         has_enrollment_problem: Its latest attempt has ended without a listing.
         sequence_number: Increases with each change of another field, also across restarts.
+        has_renewal_problem: Its certificate is due, and the latest renewal has failed.
     """
 
     commitment_id: Identifier | None
@@ -294,6 +295,7 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
     is_enrolling: bool = False
     has_enrollment_problem: bool = False
     sequence_number: Count = 0
+    has_renewal_problem: bool = False
 
 
 class ApplyPolicy(Message, frozen=True):

@@ -50,6 +50,7 @@ class Budget(Part, frozen=True, forbid_unknown_fields=False):
         pilot_row_weight: The mean of those weights in a pilot.
         training_row_weight: The same in a training job.
         unit_count: The noisy number of listed patients, which is not audited. 0 if unknown.
+        reserve_rho: The least that a listed batch keeps for a change of encoder.
     """
 
     order: Annotated[int, Meta(ge=2, le=1024)]
@@ -64,6 +65,7 @@ class Budget(Part, frozen=True, forbid_unknown_fields=False):
     pilot_row_weight: MeanWeight = field(default=1.0, name="fresh_row_share")
     training_row_weight: MeanWeight = 1.0
     unit_count: Count = 0
+    reserve_rho: Rho = 0.0
 
 
 class OpenTraining(Message, frozen=True):

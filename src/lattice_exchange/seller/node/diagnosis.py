@@ -40,6 +40,17 @@ def describe_failure(error: BaseException) -> str:
     return repr(error) if isinstance(error, _DESCRIPTIVE_ERRORS) else describe_exception(error)
 
 
+def explain_renewal_failure(config: SellerConfig, error: BaseException) -> str:
+    """Return why the certificate was not renewed, and what follows if that lasts."""
+    cause = describe_failure(error)
+    if isinstance(error, OSError) and error.strerror:
+        cause = f"{error.strerror}; make its directory writable"
+    return (
+        f"cannot renew certificate_file={config.tls.certificate_file}: "
+        f"{cause}. Once it expires, the node needs a new join token"
+    )
+
+
 def explain_dial_failure(config: SellerConfig, gateway_url: str, error: BaseException) -> str:
     """Return the cause of `error`, which ended an attempt to open a connection to `gateway_url`."""
     match error:

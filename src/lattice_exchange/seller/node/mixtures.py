@@ -24,6 +24,7 @@ from lattice_exchange.seller.state.segments import find_table_batches
 from lattice_exchange.seller.state.sessions import close_mixture
 
 MAX_ATTEMPT_COUNT = 4
+_MAX_RETRY_BUDGET_SHARE = 0.75
 
 
 class _Attempt(NamedTuple):
@@ -90,12 +91,19 @@ class MixtureService:
         return _Attempt(*inputs, secrets.token_bytes()) if is_paid else None
 
     def _charge_retry(self, release: MixtureRelease) -> bool:
-        """Charge the training budget if possible, since audits rely on the pilot budget."""
-        costs = {x: compute_gaussian_curve(release.get_batch_rho(x)) for x in release.batch_ids}
+        """Charge the training budget, since audits rely on the pilot budget.
+
+        If that cannot afford `release.rho`, the retry has more noise, which its answer states.
+        """
         budget = self._accountant.get_unreserved_budget()
-        if not all(budget.can_afford(key, "training", x) for key, x in costs.items()):
+        shares = dict(zip(release.batch_ids, release.cost_shares, strict=True))
+        rho = min(budget.compute_remaining_rho(key, "training") / x for key, x in shares.items())
+        if (rho := min(release.rho, _MAX_RETRY_BUDGET_SHARE * rho)) < MIN_MIXTURE_RHO:
             return False
+        costs = {key: compute_gaussian_curve(share * rho) for key, share in shares.items()}
         self._accountant.charge_batches(costs, "training")
+        release.retry_rho = rho
+        self._state.put_document(release, release.pilot_id)
         return True
 
     async def _store_answer(self, request: MixtureRequest, release: MixtureRelease) -> None:

@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway import seller_messages as messages
 from lattice_exchange.protocol.gateway.message_types import Message
 from lattice_exchange.protocol.gateway.seller_channel import RefusedError
@@ -25,7 +26,7 @@ from lattice_exchange.protocol.gateway.training_messages import (
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node import membership
-from lattice_exchange.seller.node.diagnosis import describe_failure
+from lattice_exchange.seller.node.diagnosis import describe_failure, explain_renewal_failure
 from lattice_exchange.seller.node.dialer import Dialer
 from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enroller
 from lattice_exchange.seller.node.heartbeats import HeartbeatSequencer, get_reported_policy
@@ -94,6 +95,7 @@ class SellerNode:
             self._advance_enrollment,
             self._update_listing,
             self._run_maintenance,
+            self._renew_certificate,
         )
         try:
             await self._recover_records()
@@ -147,6 +149,7 @@ class SellerNode:
             budget=self.accountant.summarize_budget(segments.select_reported_batches(self.state)),
             is_enrolling=is_enrolling,
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
+            has_renewal_problem=settings.renewal_problem is not None,
         )
 
     async def _answer_training_request(
@@ -284,9 +287,24 @@ class SellerNode:
 
     async def _run_maintenance(self, channel: Outbox) -> float:
         self.training.close_expired_sessions()
-        due_seconds = await membership.renew_certificate(self.config.tls, channel)
         await membership.refresh_statement(self.state, channel)
+        return _MAX_MAINTENANCE_INTERVAL_SECONDS
+
+    async def _renew_certificate(self, channel: Outbox) -> float:
+        try:
+            due_seconds = await membership.renew_certificate(self.config.tls, channel)
+        except (OSError, RefusedError, LatticeError) as error:
+            if not isinstance(error, ConnectionError):  # The dialer reports that.
+                self._record_renewal_problem(explain_renewal_failure(self.config, error))
+            raise
+        self._record_renewal_problem(None)
         return min(max(due_seconds, 1.0), _MAX_MAINTENANCE_INTERVAL_SECONDS)
+
+    def _record_renewal_problem(self, problem: str | None) -> None:
+        if self.state.get_settings().renewal_problem != problem:
+            with self.state.edit_settings() as settings:
+                settings.renewal_problem = problem
+            self._changes.notify_waiters()
 
 
 def run_node(

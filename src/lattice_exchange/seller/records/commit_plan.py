@@ -208,10 +208,8 @@ def _add_count_costs(
     erased_ids = {key for size in sizes if size for key in size.erased_batch_ids}
     budget = budget.add_costs(dict.fromkeys(erased_ids, compute_size_cost(1)), "pilot")
     if unit_counts and any(batch.max_records_per_patient for batch in batches):
-        paying_ids, rho = plan_count_cost(budget, unit_counts)
-        budget = budget.add_costs(
-            dict.fromkeys(paying_ids, compute_gaussian_curve(rho)), "training"
-        )
+        paying_ids, rho, purpose = plan_count_cost(budget, unit_counts)
+        budget = budget.add_costs(dict.fromkeys(paying_ids, compute_gaussian_curve(rho)), purpose)
     return budget
 
 

@@ -14,7 +14,7 @@ from lattice_exchange.audit.parameters import MIN_TESTED_COUNT, compute_count_ma
 from lattice_exchange.audit.segment_list import compute_min_appended_count, compute_min_appended_rho
 from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
-from lattice_exchange.privacy.size_test import compute_size_threshold, draw_size_test_noise
+from lattice_exchange.privacy.size_test import compute_size_margin, draw_size_test_noise
 from lattice_exchange.privacy.sketch_budget import (
     ROW_COUNT_VARIANCE,
     SKETCH_RHO_VALUES,
@@ -130,10 +130,14 @@ def _compute_size_threshold(
 ) -> int:
     """Return the open batch's threshold, given the plan for all others. It reads no record."""
     rho = max(rho for rho in SKETCH_RHO_VALUES if accountant.can_afford(batch_id, rho))
-    class_count, draw_count = store.schema.class_count, _count_draws(closed.sizes) + 1
-    required_count = _compute_required_count(closed.headers, rho, class_count, draw_count)
-    missing_count = max(required_count - closed.noisy_count, _MIN_BATCH_RECORD_COUNT)
-    return compute_size_threshold(missing_count, accountant.unit_limits[batch_id])
+    margin = compute_size_margin(accountant.unit_limits[batch_id])
+    draw_count = _count_draws(closed.sizes) + 1
+    # A batch that passes is closed even if its noisy size then falls short.
+    required_count = _compute_required_count(store, closed.headers, rho, draw_count) + margin
+    # A batch that has grown the listing by that share rarely fails.
+    growth_count = GROWTH_SHARE * sum(sum(x.tested_counts) for x in closed.headers) - margin
+    missing_count = max(required_count, math.ceil(growth_count)) - closed.noisy_count
+    return max(missing_count, _MIN_BATCH_RECORD_COUNT)
 
 
 def _passes_size_test(
@@ -193,9 +197,7 @@ def _plan_segment(
     ]
     scope = accountant.select_scope(buffered_ids, rho)
     sizes = {key: size for key, size in new_sizes.items() if key in scope.source_batch_ids}
-    required_count = _compute_required_count(
-        headers, rho, store.schema.class_count, _count_draws(sizes)
-    )
+    required_count = _compute_required_count(store, headers, rho, _count_draws(sizes))
     unaffordable_ids = sorted(new_sizes.keys() - sizes)
     return EnrollmentPlan(headers, sizes, unaffordable_ids, measured_ids, scope, required_count)
 
@@ -248,15 +250,13 @@ def _count_draws(sizes: dict[int, NoisySize]) -> int:
 
 
 def _compute_required_count(
-    headers: list[ManifestHeader], rho: float, class_count: int, draw_count: int
+    store: RecordStore, headers: list[ManifestHeader], rho: float, draw_count: int
 ) -> int:
     if not headers:
         return 0
-    untested_count = class_count * (compute_count_margin(rho) + MIN_TESTED_COUNT)
+    untested_count = store.schema.class_count * (compute_count_margin(rho) + MIN_TESTED_COUNT)
     noise_margin = _MARGIN_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * draw_count)
-    growth_count = GROWTH_SHARE * sum(sum(header.tested_counts) for header in headers)
-    accepted_count = compute_min_appended_count(headers) + untested_count + noise_margin
-    return math.ceil(max(growth_count, accepted_count))
+    return math.ceil(compute_min_appended_count(headers) + untested_count + noise_margin)
 
 
 def _draw_missing_sizes(store: RecordStore) -> None:

@@ -5,7 +5,8 @@ tests/seller/releases/test_release_histories.py check against their own accounts
 
 1. Each privacy unit has one budget batch, whose spending is at least what all releases have cost
    that unit. A unit for which no batch covers that is withheld (`patient_budgets`).
-2. A charge succeeds only within the batch's ceiling and allocation (`privacy.budget`).
+2. A charge succeeds only within the batch's ceiling and allocation (`privacy.budget`). Only the
+   clinic releases a reserve (`reserves`): no message of the exchange does.
 3. A batch's spending never falls. A record that joins the open batch gets its spending so far.
 4. A release takes three steps: `charge_batches` in the transaction that records the release, then
    `SpendingReplicator.confirm_checkpoint` so that the total also exists off this disk, and only
@@ -107,7 +108,8 @@ class Accountant:
     def get_budget(self) -> PrivacyBudget:
         """Return the current ceiling and spending."""
         settings, spending = self._state.get_settings(), self._read_checkpoint().spending
-        return PrivacyBudget(settings.ceiling_epsilon, spending, settings.first_release_batch_ids)
+        allocations = {batch.batch_id: batch.allocation for batch in self._state.get_all(Batch)}
+        return PrivacyBudget(settings.ceiling_epsilon, spending, allocations, settings.allocation)
 
     def list_charged_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything."""
@@ -197,6 +199,7 @@ class Accountant:
             pilot_row_weight=pilot.mean_row_weight,
             training_row_weight=training.mean_row_weight,
             unit_count=sum(unit_counts.values()),
+            reserve_rho=min(map(budget.compute_reserve_rho, unit_counts)),
         )
 
     def charge_batches(

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, ZERO_CURVE, Curve
+from lattice_exchange.privacy.allocation import DEFAULT_ALLOCATION, Allocation
 from lattice_exchange.protocol.gateway.message_types import TrainingPurpose
 from lattice_exchange.protocol.gateway.seller_messages import (
     ListingState,
@@ -32,13 +33,14 @@ class Settings(msgspec.Struct):
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
         erasure_count: Increases with each `ChangeKind` other than "append" and "discard".
-        decision_count: Increases with each erasure, correction, retirement and change of policy
-            or ceiling.
+        decision_count: Increases with each erasure, correction, retirement and change of policy,
+            ceiling or reserve.
         pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
         is_locked_out: The exchange has refused the last `commit` until the operator acts.
         has_unreported_pause: No command has shown `pause_reason` to the clinic yet.
-        first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
+        allocation: That of each new batch.
+        renewal_problem: Why the latest renewal of the certificate failed.
         is_policy_pending: The exchange has not acknowledged the approvals in `policy`.
         reference_class_counts: See `Welcome`. Empty until the exchange has sent them.
         is_erasure_pending: The exchange has not acknowledged the latest erasure.
@@ -58,12 +60,13 @@ class Settings(msgspec.Struct):
     enrollment_problem: str | None = None
     is_locked_out: bool = False
     has_unreported_pause: bool = False
-    first_release_batch_ids: frozenset[int] = frozenset()
+    allocation: Allocation = DEFAULT_ALLOCATION
     is_policy_pending: bool = False
     reference_class_counts: tuple[int, ...] = ()
     is_erasure_pending: bool = False
     prefixed_schema_hash: str | None = None
     erased_batch_ids: frozenset[int] = frozenset()
+    renewal_problem: str | None = None
 
 
 class ConfirmedDecisions(msgspec.Struct):
@@ -177,6 +180,7 @@ class Batch(msgspec.Struct):
     stop_index: int
     record_count: int
     max_records_per_patient: int | None
+    allocation: Allocation = DEFAULT_ALLOCATION
     is_erased: bool = False
     is_withdrawn: bool = False
     is_committed: bool = False
@@ -439,6 +443,7 @@ class MixtureRelease(msgspec.Struct):
         batch_ids: See `TrainingSession`, also for `cost_shares` and `unit_count`.
         attempt_count: The computations that were started.
         erasure_count: That of `Settings` when the answer was stored.
+        retry_rho: What the latest computation with new noise has paid, if it was not the first.
     """
 
     pilot_id: str
@@ -451,6 +456,7 @@ class MixtureRelease(msgspec.Struct):
     state: Literal["charged", "stored", "sent", "closed"] = "charged"
     attempt_count: int = 0
     erasure_count: int = 0
+    retry_rho: float | None = None
 
     def get_batch_rho(self, batch_id: int) -> float:
         """Return what `batch_id` has paid."""

@@ -129,13 +129,14 @@ def is_enrolling(state: SellerState) -> bool:
 def select_reported_batches(state: SellerState) -> dict[int, int]:
     """Return the noisy sizes of the batches whose budget the exchange is shown.
 
-    They are the listed batches, or else all that are not erased, or else the next one.
+    They are the listed batches, or else all that are not erased, or else all, or else the first.
     """
     batches, table = state.get_all(Batch), combine_segments(state.list_segments("verified"))
     return (
         _omit_erased_batches(state, table.unit_counts)
         or {batch.batch_id: 1 for batch in batches if not batch.is_erased}
-        or {max((batch.batch_id for batch in batches), default=0) + 1: 1}
+        or {batch.batch_id: 1 for batch in batches}
+        or {1: 1}
     )
 
 

@@ -51,10 +51,11 @@ MAX_PARAMETER_COUNT = 1_310_000
 # Every fully credited append reaches this factor.
 GENERATION_GROWTH = 1.15
 
-_OUTCOME_BUDGET_SHARE = 0.12
+# An outcome audit costs this rho, but between these shares of the remaining pilot budget.
+_OUTCOME_RHO, _MIN_OUTCOME_SHARE, _MAX_OUTCOME_SHARE = 0.045, 0.12, 0.4
 # The least share of a row's budget that remains after a generation and the audits of its pilots.
-MIN_GENERATION_REMAINDER = (1 - sum(divide_generation_budget())) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
-_JOB_BUDGET_SHARE = 0.25
+MIN_GENERATION_REMAINDER = (1 - sum(divide_generation_budget())) * (1 - _MAX_OUTCOME_SHARE) ** 2
+_JOB_BUDGET_SHARE = 0.5
 # The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
 # table's columns, so this rises with the share of the features that the projection drops.
 _MIN_LINEAR_SHARE, _MAX_LINEAR_SHARE = 0.1, 0.7
@@ -156,14 +157,23 @@ def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPla
         "pilot",
         solo.architecture,
         [candidate],
-        _OUTCOME_BUDGET_SHARE,
+        compute_outcome_share(candidate.remaining_rho),
         max_sample_count=_MAX_OUTCOME_SAMPLE_COUNT,
     )
 
 
+def compute_outcome_share(remaining_rho: float) -> float:
+    """Return the share of the pilot budget `remaining_rho` that an outcome pilot may cost."""
+    share = _OUTCOME_RHO / max(remaining_rho, _OUTCOME_RHO)
+    return min(max(share, _MIN_OUTCOME_SHARE), _MAX_OUTCOME_SHARE)
+
+
 def compute_earlier_rho(remaining_rho: float, outcome_pilot_count: int) -> float:
     """Return the pilot budget of which that many outcome pilots leave `remaining_rho`."""
-    return remaining_rho / (1 - _OUTCOME_BUDGET_SHARE) ** outcome_pilot_count
+    for _ in range(outcome_pilot_count):
+        least, most = (remaining_rho / (1 - x) for x in (_MIN_OUTCOME_SHARE, _MAX_OUTCOME_SHARE))
+        remaining_rho = min(max(remaining_rho + _OUTCOME_RHO, least), most)
+    return remaining_rho
 
 
 def plan_training_job(

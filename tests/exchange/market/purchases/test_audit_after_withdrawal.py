@@ -14,15 +14,15 @@ from tests.exchange.market.test_listings import append_segment
 
 @pytest.mark.parametrize(
     ("pilot_rho", "has_withdrawal", "expected_void_reason"),
-    [(1.0, True, None), (1.0, False, "outcome_audit_failed"), (8.0, True, "outcome_audit_failed")],
+    [(1.0, True, None), (1.0, False, "outcome_audit_failed"), (24.0, True, "outcome_audit_failed")],
 )
 @run_with_market(outcome_audit_share=1.0)
 async def test_only_recorded_spending_excuses_an_empty_budget(
     market, monkeypatch, pilot_rho, has_withdrawal, expected_void_reason
 ):
-    # Any table can then be audited, if it has a remaining rho of 0.25.
+    # Any table can then be audited, if it has a remaining rho of 0.075.
     monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
-    monkeypatch.setattr(planning, "MIN_RHO", 0.25 * planning._OUTCOME_BUDGET_SHARE)
+    monkeypatch.setattr(planning, "MIN_RHO", 0.03)
     monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=pilot_rho))
     seller, quote_fields = await add_piloted_seller(market)
     if has_withdrawal:
@@ -40,11 +40,11 @@ async def test_only_recorded_spending_excuses_an_empty_budget(
 @run_with_market(outcome_audit_share=1.0)
 async def test_append_that_uses_up_the_audit_budget_excuses_the_earlier_pilot(market, monkeypatch):
     monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
-    monkeypatch.setattr(planning, "MIN_RHO", 0.25 * planning._OUTCOME_BUDGET_SHARE)
+    monkeypatch.setattr(planning, "MIN_RHO", 0.03)
     monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=1.5))
     seller, quote_fields = await add_piloted_seller(market, is_honest=False)
     monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)  # The append's pilots never end.
-    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, pilot_rho=0.1))
+    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, pilot_rho=0.05))
     await append_segment(seller)
     await wait_for_heartbeat(market, seller)
 

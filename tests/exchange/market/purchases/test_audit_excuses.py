@@ -38,9 +38,9 @@ UNPROVEN_UNITS = pytest.mark.xfail(
 )
 @run_with_market(outcome_audit_share=1.0)
 async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
-    # An audit of this table has a size of at most 32 by the report, and about 100 by the sketch.
-    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
-    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
+    # An audit of this table has a size of at most 18 by the report, and about 60 by the sketch.
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 25)
+    budget = replace(harness.BUDGET, pilot_rho=0.02, fresh_pilot_rho=0.02, unit_count=200)
     monkeypatch.setattr(harness, "BUDGET", budget)
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     if change == "append":
@@ -62,11 +62,11 @@ async def test_low_reported_budget_waives_no_audit(market, monkeypatch, change):
 async def test_lowered_ceiling_withholds_pilots_without_a_failed_report(
     market, monkeypatch, has_erasure
 ):
-    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 25)
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     if not has_erasure:
         await wait_for_solo_pilots(market, seller)
-    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
+    budget = replace(harness.BUDGET, pilot_rho=0.02, fresh_pilot_rho=0.02, unit_count=200)
     monkeypatch.setattr(harness, "BUDGET", budget)
     await wait_for_heartbeat(market, seller)
     if has_erasure:
@@ -85,10 +85,10 @@ async def test_lowered_ceiling_withholds_pilots_without_a_failed_report(
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no proof covers a clinic's ceiling")
 @run_with_market(outcome_audit_share=1.0)
 async def test_quote_after_a_lowered_ceiling_is_settled(market, monkeypatch):
-    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 40)
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 25)
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     await wait_for_solo_pilots(market, seller)
-    budget = replace(harness.BUDGET, pilot_rho=0.03, fresh_pilot_rho=0.03, unit_count=400)
+    budget = replace(harness.BUDGET, pilot_rho=0.02, fresh_pilot_rho=0.02, unit_count=200)
     monkeypatch.setattr(harness, "BUDGET", budget)
     quote_fields = RELIES_ON_PILOTS if await count_offered_pilots(market, seller) else {}
 

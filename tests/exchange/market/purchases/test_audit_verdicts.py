@@ -386,6 +386,8 @@ async def test_shortfall_with_appended_rows_neither_marks_nor_pays_a_seller(mark
     # The scripted updates must be a mere shortfall, which appended rows could explain.
     monkeypatch.setattr(outcome, "is_audit_useless", lambda *_: False)
     monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)
+    # With this budget, the seller still owes the audit after another generation.
+    monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=8.0))
     seller, quote_fields = await add_piloted_seller(market, is_honest=False)
     first_segments = seller.segments
     table_id = await append_to_table(market, seller)

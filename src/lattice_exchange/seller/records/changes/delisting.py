@@ -14,7 +14,7 @@ from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
-from lattice_exchange.seller.state import revisions, segments
+from lattice_exchange.seller.state import reserves, revisions, segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Export, TrainingSession
 
@@ -58,7 +58,7 @@ class DelistingReporter:
         """Include a segment that the change ends directly."""
         self._causes[sequence_number] = cause
 
-    def build_report(self) -> Delisting:
+    def build_report(self, *, spends_reserves: bool = False) -> Delisting:
         """Return what the erasure has done or, if it was not committed, what it would do."""
         state = self._store.state
         causes = {
@@ -70,6 +70,8 @@ class DelistingReporter:
             return Delisting(warnings=self._pilot_warnings)
         with state.open_dry_run():
             segments.withdraw_exports(state, self._export_ids)
+            if spends_reserves:
+                reserves.spend_reserves(state)
             for number in causes:
                 segments.end_segment(state, number)
             plan = plan_enrollment(self._store, includes_uncommitted=True)

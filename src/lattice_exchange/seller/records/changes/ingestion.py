@@ -171,6 +171,7 @@ def _store_export(
     is_new_batch = batch.batch_id == export.export_id
     if is_new_batch:
         close_open_batch(state)
+        batch.allocation = state.get_settings().allocation
     elif not (batch := state.get_batch(batch.batch_id)).is_open:
         raise LatticeError(ErrorCode.UNAVAILABLE, "the open batch was closed meanwhile; retry")
     batch.stop_index = export.stop_index

@@ -30,7 +30,7 @@ from lattice_exchange.seller.records.source_file import (
     SourceFile,
     write_file_rows,
 )
-from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state import reserves, segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, CountedRows, CountRelease, Export
 
@@ -98,12 +98,15 @@ def change_schema(
                 _commit_schema(state, welcome, measured)
                 with state.edit_settings() as settings:
                     settings.prefixed_schema_hash = schema.hash if store.file_prefix else None
+    with state.open_dry_run():
+        reserves.spend_reserves(state)
+        fields = build_report_fields(state, match, index.metadata[rows], delisting)
     return SchemaChangeReport(
         schema_version=schema.version,
         encoder=schema.encoder,
         encoder_version=schema.encoder_version,
         moved_count=len(rows),
-        **build_report_fields(state, match, index.metadata[rows], delisting),
+        **fields,
     )
 
 
@@ -165,13 +168,14 @@ def _predict_delisting(old_store: RecordStore) -> Delisting:
     reporter = DelistingReporter(old_store, old_store.map_metadata()["label"])
     for number in reporter.remaining_rows:
         reporter.add_ending(number, "the node changes its schema")
-    return reporter.build_report()
+    return reporter.build_report(spends_reserves=True)
 
 
 def _commit_schema(state: SellerState, welcome: Welcome, measured: list[Export]) -> None:
     for segment in state.list_segments(*LIVE_STATES):
         segments.end_segment(state, segment.sequence_number)
     segments.withdraw_listing(state)
+    reserves.spend_reserves(state)
     scales = {x.export_id: (x.magnitude, x.mean_excess) for x in measured}
     for export in state.get_all(Export):
         export.magnitude, export.mean_excess = scales.get(export.export_id, (0.0, 0.0))

@@ -57,7 +57,7 @@ def compute_mixture(
             MixtureSpace.from_transform(store.schema.transform),
             class_count=store.schema.class_count,
             public_row_count=table.public_row_count,
-            rho=release.rho,
+            rho=release.retry_rho or release.rho,
             sample_noise=partial(sample_normal, random_bytes=random_bytes),
             rng=np.random.default_rng(int.from_bytes(random_bytes(32))),
         )

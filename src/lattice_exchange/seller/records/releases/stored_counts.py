@@ -9,6 +9,7 @@ import numpy as np
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.privacy.class_counts import (
     ChangeTest,
+    CountCost,
     draw_class_counts,
     measure_change,
     plan_count_cost,
@@ -37,13 +38,15 @@ def update_stored_counts(store: RecordStore) -> None:
         previous = state.get_document(CountRelease) or CountRelease()
         unit_counts = list_training_batches(state, state.list_segments("verified"))
         budget = Accountant(state).get_unreserved_budget()
-        paying_ids, rho = plan_count_cost(budget, unit_counts)
+        cost = plan_count_cost(budget, unit_counts)
         # Counts that have not been sent may include a record that has been erased since.
         is_sent = state.get_listing().published.stored_counts == previous.counts
         counts = previous.counts if is_sent else None
-        if paying_ids:
-            labels = store.select_labels(inputs.source_batch_ids, paying_ids, inputs.stop_index)
-            counts = _refresh_counts(store, labels, paying_ids, rho, counts)
+        if cost.paying_ids:
+            labels = store.select_labels(
+                inputs.source_batch_ids, cost.paying_ids, inputs.stop_index
+            )
+            counts = _refresh_counts(store, labels, cost, counts)
         state.put_document(CountRelease(inputs, counts))
 
 
@@ -60,10 +63,10 @@ def record_relabelled_rows(state: SellerState, old_labels: IntArray, labels: Int
 def _refresh_counts(
     store: RecordStore,
     labels: IntArray,
-    paying_ids: tuple[int, ...],
-    rho: float,
+    cost: CountCost,
     sent_counts: StoredCounts | None,
 ) -> StoredCounts:
+    paying_ids, rho, purpose = cost
     state, is_counted = store.state, labels != NO_LABEL
     units, erased_counts = number_units(store.map_metadata()["patient"]), _sum_erased_counts(store)
     previous, revision_id = state.get_document(CountedRows), get_revision_status(state).revision_id
@@ -81,7 +84,7 @@ def _refresh_counts(
             state.put_document(previous)
             return sent_counts
     costs = dict.fromkeys(paying_ids, compute_gaussian_curve(rho))
-    Accountant(state).charge_batches(costs, "training")
+    Accountant(state).charge_batches(costs, purpose)
     exponents = previous.bound_exponents if previous else [0] * store.schema.class_count
     noisy = draw_class_counts(units[is_counted], labels[is_counted], rho, exponents)
     state.put_document(
