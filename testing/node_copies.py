@@ -6,14 +6,15 @@ from contextlib import suppress
 import msgspec
 
 from lattice_exchange.exchange.settlement.issued_documents import build_receipt
+from lattice_exchange.exchange.settlement.model_objects import read_model
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.migrations.node_copies import copy_files
 from lattice_exchange.migrations.node_copies.purchase_copies import KeyCopy, PurchaseCopy
 from lattice_exchange.migrations.node_copies.receipt_copies import get_receipt_directory
 from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import hash_payload
-from lattice_exchange.store.base import DamagedStoreError
 
 
 def write_copy(directory, name, record):
@@ -30,8 +31,8 @@ async def copy_payment(node, payment):
     if payment.status == "settled":
         purchases, model_file = PurchaseStore(node.store), None
         purchase = await purchases.get_purchase(payment_id)
-        with suppress(DamagedStoreError):
-            model_file = await purchases.find_model_file(payment_id, purchase)
+        with suppress(LatticeError):
+            model_file = await read_model(node.groups, payment_id, purchase.group_ids)
         digest = hash_payload(Quote, purchase.signed_quote.payload)
         copy = PurchaseCopy(
             purchase,

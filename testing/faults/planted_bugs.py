@@ -17,8 +17,8 @@ from lattice_exchange.exchange.http import payment_routes as endpoints
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
+from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.payments import PaymentService
-from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.ledger import account_rules, payment_rules
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.service import Ledger
@@ -139,7 +139,7 @@ def release_before_delivery() -> None:
 
 def export_wrong_model() -> None:
     """The model file is not the model that was scored."""
-    get_model_file = PurchaseStore.get_model_file
+    get_model_file = DeliveryReader.export_model
 
     async def get_negated_model_file(*arguments) -> bytes:
         model = export.decode_model(await get_model_file(*arguments))
@@ -147,7 +147,7 @@ def export_wrong_model() -> None:
         weights *= -1
         return export.encode_model(model)
 
-    patch.object(PurchaseStore, "get_model_file", get_negated_model_file).start()
+    patch.object(DeliveryReader, "export_model", get_negated_model_file).start()
 
 
 def skip_ownership_check() -> None:

@@ -241,7 +241,7 @@ def import_receipts(
         verifier = await DocumentVerifier.load_keys(store, files, saved_ring)
         writes = read_given_writes(paths, config, verifier)
         lost_count = await count_lost_transfers(store, writes.transfers)
-        results, problems = await import_writes(store, writes)
+        results, problems = await import_writes(store, writes, config)
         return results, problems, lost_count - await count_lost_transfers(store, writes.transfers)
 
     results, problems, transfer_count = _run_on_store(config_file, import_files)

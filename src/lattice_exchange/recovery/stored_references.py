@@ -160,7 +160,8 @@ def _iterate_references(document: Document) -> Iterator[str]:
         yield from _iterate_task_references(document)
     elif key.startswith("purchase/") and (purchase := document.decode(Purchase)).result:
         model_key, digest = f"purchased-model/{name}", purchase.model_sha256
-        yield model_key if digest is None else f"{MANIFEST_PREFIX}{model_key}/{digest}"
+        plaintext_key = model_key if digest is None else f"{MANIFEST_PREFIX}{model_key}/{digest}"
+        yield from [*map(build_record_key, purchase.group_ids)] or [plaintext_key]
 
 
 def _iterate_task_references(document: Document) -> Iterator[str]:

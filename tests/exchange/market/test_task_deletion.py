@@ -18,6 +18,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.gateway.seller_messages import PossessionChallenge
 from lattice_exchange.store.groups.collection import collect_groups
 from testing.archives import describe_broken_references
+from testing.groups import collect_all_groups
 from tests.exchange.market.harness import (
     BUYER_ID,
     load_inline_request,
@@ -226,14 +227,15 @@ async def test_deletion_is_refused_from_the_hold_until_the_delivery(market):
         event.set()
         await arrived.wait()
 
-    async def is_released():
-        return (await node.ledger.get_payment(payment.payment_id)).is_released
+    async def find_released():
+        current = await node.ledger.get_payment(payment.payment_id)
+        return current.is_released and current
 
-    await wait_until(is_released)
-    expected_model = await node.deliveries._purchases.get_model_file(payment.payment_id)
+    payment = await wait_until(find_released)
+    expected_model = await node.delivery_reader.export_model(payment)
     await delete_task(node, task)
-    await node.store.purge_expired(time.time() + 1e9)
-    assert await node.deliveries._purchases.get_model_file(payment.payment_id) == expected_model
+    await collect_all_groups(node.groups, time.time() + 1e9)
+    assert await node.delivery_reader.export_model(payment) == expected_model
     assert await describe_broken_references(node.store) == []
 
 

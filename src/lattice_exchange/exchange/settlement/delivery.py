@@ -20,6 +20,7 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery_queue import DeliveryQueue
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
+from lattice_exchange.exchange.settlement.model_objects import write_model
 from lattice_exchange.exchange.settlement.purchases import (
     MAX_BUILD_FAILURE_COUNT,
     Purchase,
@@ -38,6 +39,7 @@ from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import MarketClock, Store, StoreError
+from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 4.0
@@ -54,6 +56,7 @@ class DeliveryService:
 
     config: MarketConfig
     store: Store
+    groups: GroupStore
     ledger: Ledger
     leases: LeaseManager
     directory: Directory
@@ -185,7 +188,8 @@ class DeliveryService:
         purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_final:
             async with self._count_failure(payment):
-                result, model = await self.builder.build_model(purchase)
+                result, model_file = await self.builder.build_model(purchase)
+                model = await write_model(self.groups, payment.buyer_id, model_file)
                 await self._purchases.record_delivery(payment_id, result, model)
             purchase = await self._purchases.get_purchase(payment_id)
         if (job := purchase.job) and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.settlement.model_objects import read_model
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment, PaymentStatus
@@ -15,13 +16,15 @@ from lattice_exchange.protocol.api_payments import (
 from lattice_exchange.protocol.api_quotes import add_gain
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
+from lattice_exchange.store.groups.group_store import GroupStore
 
 
 @dataclass(kw_only=True)
 class DeliveryReader:
-    """Reads only the store, so any node answers for any payment."""
+    """Reads only stored data, so any node answers for any payment."""
 
     store: Store
+    groups: GroupStore
     schemas: SchemaRegistry
     runner: PilotRunner
 
@@ -59,7 +62,9 @@ class DeliveryReader:
         payment_id = _require_delivery(payment).payment_id
         if not payment.is_released:  # Until then, a restore could replace a stored model.
             raise _build_undelivered_error(payment_id)
-        return await self._purchases.get_model_file(payment_id)
+        if (purchase := await self._purchases.get_purchase(payment_id)).is_failed:
+            raise _build_failure_error(payment_id)
+        return await read_model(self.groups, payment_id, purchase.group_ids)
 
     async def get_provenance(self, payment: Payment) -> Provenance:
         """Describe the delivered model, or raise `not_found`."""
@@ -74,8 +79,7 @@ class DeliveryReader:
     def build_provenance(self, payment: Payment, purchase: Purchase) -> Provenance:
         """Like `get_provenance`, after `load_schema`."""
         if purchase.is_failed:
-            message = f"the model of {payment.payment_id} could not be built and is refunded"
-            raise LatticeError(ErrorCode.NOT_FOUND, message)
+            raise _build_failure_error(payment.payment_id)
         if purchase.result is None or not payment.is_released:
             raise _build_undelivered_error(payment.payment_id)
         if not purchase.audit_ids or purchase.model_sha256 is None:
@@ -110,6 +114,11 @@ def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus
         return "failed" if purchase.is_failed else "delivered"
     is_training = purchase.job is not None and payment.status is PaymentStatus.SETTLED
     return "training" if is_training else "pending"
+
+
+def _build_failure_error(payment_id: str) -> LatticeError:
+    message = f"the model of {payment_id} could not be built and is refunded"
+    return LatticeError(ErrorCode.NOT_FOUND, message)
 
 
 def _build_undelivered_error(payment_id: str) -> LatticeError:

@@ -1,18 +1,20 @@
 """What the exchange stores about a purchase beside its payment in the ledger."""
 
-import hashlib
+from collections.abc import Callable
 
 import msgspec
 from cachetools import LRUCache
 
 from lattice_exchange.exchange.market.sold_evidence import SoldEvidence
+from lattice_exchange.exchange.settlement.model_objects import StoredModel
 from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.api_quotes import DeliveredGain, Quote, add_gain
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.later_releases import encode_update
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
-from lattice_exchange.store.base import Store
-from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.groups.updates import GroupUpdate
 
 # An unconfirmed purchase outlives any hold that its quote can still get by this much.
 _UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
@@ -46,6 +48,7 @@ class Purchase(msgspec.Struct, frozen=True):
         build_failure_count: Model builds that failed for a reason other than an outage.
         is_failed: Whether delivery was abandoned. It excludes a `result`.
         model_sha256: Identifies the model file of `result`.
+        group_ids: The group that holds that file.
         evidence: What the model is built from, if a migration has resolved that. Otherwise the
             quote's lines name it.
     """
@@ -60,6 +63,7 @@ class Purchase(msgspec.Struct, frozen=True):
     model_sha256: str | None = None
     evidence: tuple[SoldEvidence, ...] = ()
     audit_ids: dict[str, str] = {}
+    group_ids: tuple[str, ...] = ()
     format_version: int = 1
 
     @property
@@ -143,22 +147,39 @@ class PurchaseStore:
         return await self._store.update_object(_build_key(payment_id), Purchase, mark_confirmed)
 
     async def record_delivery(
-        self, payment_id: str, result: DeliveryResult, model_file: bytes
+        self, payment_id: str, result: DeliveryResult, model: StoredModel
     ) -> Purchase:
-        """Store `model_file` and then `result`, unless the purchase is already final.
-
-        The file's key has its digest, so a build that loses a race cannot replace the winner's.
-        """
-        digest = hashlib.sha256(model_file).hexdigest()
-        await put_blob(self._store, f"{_build_model_key(payment_id)}/{digest}", model_file)
+        """Store `result` with its `model`, unless the purchase is already final."""
         await self._raise_purchased_score(await self.get_purchase(payment_id), result)
 
-        def add_result(stored: Purchase | None) -> Purchase:
-            if (purchase := _require_purchase(payment_id, stored)).is_final:
-                return purchase
-            return msgspec.structs.replace(purchase, result=result, model_sha256=digest)
+        def add_result(stored: Purchase | None) -> Purchase | None:
+            purchase = _require_purchase(payment_id, stored)
+            return None if purchase.is_final else msgspec.structs.replace(purchase, result=result)
 
-        return await self._store.update_object(_build_key(payment_id), Purchase, add_result)
+        return await self.update_with_model(payment_id, add_result, model)
+
+    async def update_with_model(
+        self,
+        payment_id: str,
+        change: Callable[[Purchase | None], Purchase | None],
+        model: StoredModel | None,
+    ) -> Purchase:
+        """Store `change(stored)` permanently with `model`, unless it is None. Return the winner."""
+        key, group_ids = _build_key(payment_id), (model.group_id,) if model else ()
+        while True:
+            update = GroupUpdate(self._store)
+            document = (await update.read_documents([key], group_ids=group_ids)).get(key)
+            stored = None if document is None else document.decode(Purchase)
+            if (purchase := change(stored)) is None:
+                return _require_purchase(payment_id, stored)
+            purchase = msgspec.structs.replace(purchase, group_ids=group_ids)
+            if model is not None:
+                update.add_objects(model.group_id, model.byte_counts)
+                update.set_reference(model.group_id, key, None)
+                purchase = msgspec.structs.replace(purchase, model_sha256=model.sha256)
+            value = encode_update(purchase, None if document is None else document.value)
+            if await update.commit_changes([Put(key, value)]):
+                return purchase
 
     async def find_purchased_score(self, buyer_id: str, task_id: str) -> float | None:
         """Return the highest realized score of the buyer's deliveries for a task, if it has any."""
@@ -181,35 +202,15 @@ class PurchaseStore:
         return await self._store.update_object(_build_key(payment_id), Purchase, count_failure)
 
     async def restore_purchase(
-        self, payment_id: str, purchase: Purchase, model_file: bytes | None
+        self, payment_id: str, purchase: Purchase, model: StoredModel | None
     ) -> Purchase:
         """Store the copy of a settled payment's purchase, unless the stored one is final."""
-        if model_file is not None:
-            blob_key = f"{_build_model_key(payment_id)}/{purchase.model_sha256}"
-            await put_blob(self._store, blob_key, model_file)
         if purchase.result is not None:
             pending = msgspec.structs.replace(purchase, result=None)
             await self._raise_purchased_score(pending, purchase.result)
-        return await self._store.update_object(
-            _build_key(payment_id), Purchase, lambda x: x if x and x.is_final else purchase
+        return await self.update_with_model(
+            payment_id, lambda x: None if x and x.is_final else purchase, model
         )
-
-    async def find_model_file(self, payment_id: str, purchase: Purchase) -> bytes | None:
-        """Return the model that `purchase` names, or None."""
-        if purchase.model_sha256 is None:
-            return None
-        blob_key = f"{_build_model_key(payment_id)}/{purchase.model_sha256}"
-        return await get_blob(self._store, blob_key, allow_stale=True)
-
-    async def get_model_file(self, payment_id: str) -> bytes:
-        """Return the delivered model in the format of `models.export`, or raise `not_found`."""
-        purchase = await self.get_purchase(payment_id)
-        if model_file := await self.find_model_file(payment_id, purchase):
-            return model_file
-        cause = (
-            "could not be built and is refunded" if purchase.is_failed else "is not delivered yet"
-        )
-        raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment_id} {cause}")
 
     async def _raise_purchased_score(self, purchase: Purchase, result: DeliveryResult) -> None:
         """It precedes the result, so that no crash leaves a delivered model without its score."""
@@ -236,7 +237,3 @@ def _build_key(payment_id: str) -> str:
 
 def _build_score_key(buyer_id: str, task_id: str) -> str:
     return f"purchased-score/{buyer_id}/{task_id}"
-
-
-def _build_model_key(payment_id: str) -> str:
-    return f"purchased-model/{payment_id}"

@@ -45,6 +45,7 @@ class SettlementServices(SellerServices):
             jobs=self.training_jobs,
         )
         self.deliveries = DeliveryService(
+            groups=self.groups,
             clock=self.clock,
             config=self.config.market,
             store=self.store,
@@ -59,7 +60,7 @@ class SettlementServices(SellerServices):
             is_assigned=self.is_assigned,
         )
         self.delivery_reader = DeliveryReader(
-            store=self.store, schemas=self.schemas, runner=self.runner
+            groups=self.groups, store=self.store, schemas=self.schemas, runner=self.runner
         )
         self.payments = PaymentService(
             config=self.config.market,

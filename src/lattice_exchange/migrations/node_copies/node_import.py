@@ -18,6 +18,7 @@ from lattice_exchange.migrations.node_copies.transfer_copies import (
     import_transfers,
     read_transfer_copies,
 )
+from lattice_exchange.migrations.store.node_groups import open_groups
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.recovery.receipt_import import (
@@ -88,12 +89,13 @@ def read_given_writes(
 
 
 async def import_writes(
-    store: Store, writes: ConfirmedWrites
+    store: Store, writes: ConfirmedWrites, config: ExchangeConfig
 ) -> tuple[list[ImportResult], list[str]]:
     """Apply each of `writes` once. Return the receipts' results, and all other problems."""
     deposits = [entry for entry in writes.transfers if entry.kind is EntryKind.DEPOSIT]
     withdrawals = [entry for entry in writes.transfers if entry.kind is not EntryKind.DEPOSIT]
     problems = writes.problems + await import_transfers(store, deposits)
-    importer = CopyImporter(store, writes.directories)
-    results = await importer.import_receipts(writes.receipts)
+    async with open_groups(store, config) as groups:
+        importer = CopyImporter(groups, writes.directories)
+        results = await importer.import_receipts(writes.receipts)
     return results, problems + importer.problems + await import_transfers(store, withdrawals)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from lattice_exchange.exchange.settlement.model_objects import write_model
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.refunds import compute_final_refunds
 from lattice_exchange.exchange.signing.ring_store import RingStore
@@ -23,7 +24,7 @@ from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, hash_payload
 from lattice_exchange.recovery.receipt_import import PaymentEvidence, ReceiptImporter
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.groups.group_store import GroupStore
 
 
 class PurchaseCopy(msgspec.Struct, frozen=True):
@@ -55,8 +56,9 @@ class ImportedPurchase(NamedTuple):
 class CopyImporter(ReceiptImporter):
     """Also applies the copies in `node_directories`."""
 
-    def __init__(self, store: Store, node_directories: Sequence[Path]) -> None:
-        super().__init__(store)
+    def __init__(self, groups: GroupStore, node_directories: Sequence[Path]) -> None:
+        super().__init__(groups.store)
+        self._groups = groups
         self._node_directories = node_directories
 
     async def find_evidence(self, receipt: Receipt, *, needs_purchase: bool) -> PaymentEvidence:
@@ -72,7 +74,7 @@ class CopyImporter(ReceiptImporter):
         purchase = delivered_at = None
         for directory in self._node_directories:
             with self._report_damaged_copy():
-                copy = await import_purchase_copy(self._store, directory, receipt.payment_id)
+                copy = await import_purchase_copy(self._groups, directory, receipt.payment_id)
                 if copy is not None:
                     purchase, delivered_at = copy.purchase, delivered_at or copy.delivered_at
         return purchase, delivered_at
@@ -121,9 +123,9 @@ def read_idempotency_key(directory: Path, payment_id: str) -> str | None:
 
 
 async def import_purchase_copy(
-    store: Store, directory: Path, payment_id: str
+    groups: GroupStore, directory: Path, payment_id: str
 ) -> ImportedPurchase | None:
-    """Add the copy in `directory` to the ledger's `store`, unless that has a final purchase.
+    """Add the copy in `directory` to the store, unless that has a final purchase.
 
     A copy that lacks its model is added as undelivered, so another copy or a build completes it.
 
@@ -136,13 +138,16 @@ async def import_purchase_copy(
     for suffix in (RELEASED_SUFFIX, SETTLED_SUFFIX):
         if (path := directory / f"{payment_id}{suffix}").exists():
             copy = await asyncio.to_thread(read_copy, path, PurchaseCopy)
-            purchase, purchases = copy.purchase, PurchaseStore(store)
+            purchase, purchases = copy.purchase, PurchaseStore(groups.store)
             if purchase.model_sha256 is not None and copy.model_file is None:
                 purchase = msgspec.structs.replace(purchase, result=None, model_sha256=None)
             if copy.endorsement is not None:
-                ring_store = RingStore(store, copy.root_public_key)
+                ring_store = RingStore(groups.store, copy.root_public_key)
                 await ring_store.put_endorsement(_hash_quote(purchase), copy.endorsement)
-            stored = await purchases.restore_purchase(payment_id, purchase, copy.model_file)
+            model = None
+            if copy.model_file is not None:
+                model = await write_model(groups, purchase.decode_quote().buyer_id, copy.model_file)
+            stored = await purchases.restore_purchase(payment_id, purchase, model)
             is_same_delivery = stored.is_final and stored.model_sha256 == copy.purchase.model_sha256
             return ImportedPurchase(stored, copy.delivered_at if is_same_delivery else None)
     return None

@@ -35,7 +35,7 @@ class StartupImport:
         if self._is_imported or not await asyncio.to_thread(self._directory.exists):
             return
         writes = self._refused_writes or await asyncio.to_thread(read_node_writes, self._config)
-        results, problems = await import_writes(store, writes)
+        results, problems = await import_writes(store, writes, self._config)
         for result in results:
             if result.outcome != "already_present":
                 log = _logger.error if result.message or result.lost_data else _logger.info

@@ -1,7 +1,7 @@
-"""Moves the plaintext tasks of releases up to 0.5.0 into encrypted groups.
+"""Moves the plaintext tasks and models of releases up to 0.5.0 into encrypted groups.
 
 Invariants:
-    1. `PENDING_KEY` exists from before the first change until the store has no plaintext of a task.
+    1. `PENDING_KEY` exists from before the first change until the store has no such plaintext.
        A restore without a node's configuration lacks the storage key, and leaves the rest to nodes.
     2. One conditional write switches a task to its groups, which are durable by then.
     3. Plaintext is deleted only after every task that may need it has switched.
@@ -10,8 +10,8 @@ Invariants:
 
 import asyncio
 import shutil
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -22,7 +22,6 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.background import map_concurrently
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY
-from lattice_exchange.exchange.signing.key_files import load_storage_key
 from lattice_exchange.exchange.tasks.task_deletion import PLAINTEXT_KEY
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_store import (
@@ -32,6 +31,8 @@ from lattice_exchange.exchange.tasks.task_store import (
     read_content,
     write_request,
 )
+from lattice_exchange.migrations.store.model_objects import convert_models
+from lattice_exchange.migrations.store.node_groups import open_groups
 from lattice_exchange.protocol.chunks import hash_chunk
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 from lattice_exchange.recovery.plaintext_layout import (
@@ -43,7 +44,7 @@ from lattice_exchange.recovery.plaintext_layout import (
 from lattice_exchange.store.administration import connect_store
 from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, find_intact_blob, list_chunk_keys
-from lattice_exchange.store.config import StoreConfig, open_object_store
+from lattice_exchange.store.config import StoreConfig
 from lattice_exchange.store.groups.encryption import GroupKey, parse_label
 from lattice_exchange.store.groups.group_store import (
     CONCURRENT_TRANSFER_COUNT,
@@ -85,23 +86,22 @@ async def is_conversion_pending(store: Store) -> bool:
 
 
 async def convert_tasks(store: Store, config: ExchangeConfig) -> None:
-    """Switch every task to groups, and delete the plaintext. A repeated call resumes."""
+    """Switch every task and model to groups, and delete the plaintext. A repeated call resumes."""
     if await store.get_document(PENDING_KEY) is None:
         return
     damaged_buyer_ids = set()
-    async with _open_groups(store, config) as groups:
+    async with open_groups(store, config) as groups:
         async for document in store.iterate_exported_documents(TASK_PREFIX):
             if (task := _decode_task(document)) is None:
                 damaged_buyer_ids.add(document.key.split("/")[1])
                 _logger.error("task_not_converted", key=document.key)
             elif not task.group_ids:
                 await _convert_task(groups, config, task, document.decode(PlaintextTask))
+        is_complete = await convert_models(groups) and not damaged_buyer_ids
     for prefix in (*_BLOB_PREFIXES, TASK_CHUNK_PREFIX, LOCATION_PREFIX):
         await _delete_plaintext(store, prefix, damaged_buyer_ids)
     # A repaired document is converted when a node next starts.
-    await store.write_documents(
-        deletes=[_BUDGET_KEY, *(() if damaged_buyer_ids else [PENDING_KEY])]
-    )
+    await store.write_documents(deletes=[_BUDGET_KEY, *[PENDING_KEY] * is_complete])
 
 
 async def import_held_chunks(store: Store, config: ExchangeConfig) -> None:
@@ -116,7 +116,7 @@ async def import_held_chunks(store: Store, config: ExchangeConfig) -> None:
             return await asyncio.to_thread((directory / buyer_id / chunk_hash).read_bytes)
         return None
 
-    async with _open_groups(store, config) as groups:
+    async with open_groups(store, config) as groups:
         async for document in store.iterate_exported_documents(TASK_PREFIX):
             if (task := _decode_task(document)) is not None and task.is_incomplete:
                 with suppress_error(ErrorCode.NOT_FOUND):  # It has expired or was deleted since.
@@ -133,15 +133,6 @@ async def confirm_plaintext_erasure(store_config: StoreConfig) -> None:
         ):
             message = "the store still has unencrypted tasks; start a node, and read its log"
             raise LatticeError(ErrorCode.INVALID_REQUEST, message)
-
-
-@asynccontextmanager
-async def _open_groups(store: Store, config: ExchangeConfig) -> AsyncIterator[GroupStore]:
-    objects = await open_object_store(config.store)
-    try:
-        yield GroupStore(store, objects, load_storage_key(config))
-    finally:
-        await objects.close()
 
 
 def _decode_task(document: Document) -> StoredTask | None:

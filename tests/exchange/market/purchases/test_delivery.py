@@ -17,6 +17,7 @@ from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
+from lattice_exchange.exchange.settlement.model_objects import write_model
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.exchange.wiring import settlement as settlement_wiring
 from lattice_exchange.exchange.workers import worker_pool, worker_process
@@ -242,7 +243,7 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
     await purchases.PurchaseStore(market.nodes[0].store).record_delivery(
         payment.payment_id,
         purchases.DeliveryResult("surrogate", 1.0, {}),
-        b"model file",
+        await write_model(market.nodes[0].groups, BUYER_ID, b"model file"),
     )
 
     reader = market.nodes[0].delivery_reader

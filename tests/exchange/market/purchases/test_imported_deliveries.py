@@ -10,15 +10,20 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.archive_end import ArchiveEndRecorder
+from lattice_exchange.exchange.market_keys import STORAGE_KEY_NAME
 from lattice_exchange.exchange.settlement import purchases
+from lattice_exchange.exchange.settlement.model_objects import read_model
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.migrations.node_copies import node_import
 from lattice_exchange.migrations.node_copies.startup_import import StartupImport
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import read_key_file
 from lattice_exchange.recovery.archive.commits import build_commit_name
+from lattice_exchange.store.groups.encryption import StorageKey
+from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.archives import open_backup, write_backup
+from testing.archives import open_backup, open_objects, write_backup
 from testing.node_copies import copy_payment, copy_transfer
 from tests.exchange.market.harness import BUYER_ID, DEPOSIT_CENTS, LINE_CENTS, run_with_market
 from tests.exchange.market.purchases import test_delivery
@@ -29,7 +34,6 @@ from tests.exchange.market.purchases.test_delivery import (
     wait_for_release,
 )
 from tests.ledger.test_archive_losses import invoke_command
-from tests.ledger.test_damaged_documents import flip_stored_bit
 
 build_errors = test_delivery.build_errors
 
@@ -97,9 +101,12 @@ async def read_state(store, payment):
     account_ids = (BUYER_ACCOUNT_ID, build_seller_account_id(payment.lines[0].seller_id))
     purchase_store = purchases.PurchaseStore(store)
     purchase = await purchase_store.find_purchase(payment.payment_id)
+    key_file = Path(store._path).with_name("keys") / STORAGE_KEY_NAME
+    storage_key = StorageKey(read_key_file(key_file).private_bytes_raw())
+    groups = GroupStore(store, open_objects(store), storage_key)
     return (
         [await Ledger(store).get_account(account_id) for account_id in account_ids],
-        purchase and await purchase_store.find_model_file(payment.payment_id, purchase),
+        purchase and purchase.result and await read_model(groups, "", purchase.group_ids),
         await purchase_store.find_purchased_score(BUYER_ID, payment.task_id),
     )
 
@@ -177,8 +184,8 @@ async def test_copy_without_its_model_leaves_the_delivery_unfinished(market):
     expected_state = await read_state(market.nodes[0].store, payment)
     intact_directory = market.directory / "intact"
     await asyncio.to_thread(shutil.move, get_receipt_directory(market), intact_directory)
-    (manifest,) = await market.nodes[0].store.scan_documents("blob/purchased-model/")
-    flip_stored_bit(market.directory / "store.db", manifest.key)
+    (model_path,) = market.directory.glob("store.db.objects/live/groups/*/model-*")
+    model_path.write_bytes(b"damage")
     await confirm_payment(market, payment)
     config = write_restore_config(market)
 
