@@ -140,41 +140,40 @@ async def test_tasks_share_their_unchanged_chunks(market):
     assert sent_counts == [2, 1, 0]
 
 
-@pytest.mark.parametrize("is_disk_lost", [False, True])
-@run_with_market()
-async def test_restarted_node_runs_no_job_for_a_stored_task(market, is_disk_lost):
-    task, _ = await upload_task(market.nodes[0], build_request())
-    await wait_for_derived_files(market.nodes[0], task)
-    (path,) = market.directory.glob("node-0/data/tasks/*")
-    expected_content = path.read_bytes()
-
+async def load_after_restart(market, task, *, is_disk_lost):
+    """Return the jobs that the restarted node has run for `task`, and the size of its file."""
     node = await restart_node(market, is_disk_lost=is_disk_lost)
     job_names = record_jobs(node)
-    if not is_disk_lost:
-        node.groups.objects.get_object = AsyncMock(side_effect=AssertionError)
     await node.tasks.load_task(BUYER_ID, task.task_id)
-
+    await wait_until(lambda: not node.tasks.preparer.derived_files._publications)
     (path,) = market.directory.glob("node-0/data/tasks/*")
-    assert (job_names, path.read_bytes()) == ([], expected_content)
+    return job_names, path.stat().st_size
+
+
+@run_with_market()
+async def test_restarted_node_never_trains_a_stored_task_and_prepares_it_at_most_once(market):
+    task, _ = await upload_task(market.nodes[0], build_request())
+    await wait_for_derived_files(market.nodes[0], task)
+
+    results = [await load_after_restart(market, task, is_disk_lost=x) for x in (False, True, True)]
+
+    job_names, sizes = zip(*results, strict=True)
+    assert job_names == ([], ["write_standardized_task", "write_task"], [])
+    assert len(set(sizes)) == 1
 
 
 @run_with_market()
 async def test_damaged_copies_of_a_prepared_task_are_replaced_without_training(market):
     task, _ = await upload_task(market.nodes[0], build_request())
     await wait_for_derived_files(market.nodes[0], task)
-    (path,) = market.directory.glob("node-0/data/tasks/*")
-    expected_size = path.stat().st_size
-    for damaged_path in (path, *list_object_files(market, "groups/*/cache-*/task-*")):
-        damaged_path.write_bytes(damaged_path.read_bytes()[:-9])
+    expected = await load_after_restart(market, task, is_disk_lost=True)
+    paths = list_object_files(market, "groups/*/cache-*/task-*")
+    for path in (*market.directory.glob("node-0/data/tasks/*"), *paths):
+        path.write_bytes(path.read_bytes()[:-9])
 
-    node = await restart_node(market, is_disk_lost=False)
-    job_names = record_jobs(node)
-    await node.tasks.load_task(BUYER_ID, task.task_id)
-
-    (path,) = market.directory.glob("node-0/data/tasks/*")
-    assert job_names == ["write_standardized_task", "write_task"]
-    assert path.stat().st_size == expected_size
-    await wait_until(lambda: len(list_object_files(market, "groups/*/cache-*/networks-*")) == 1)
+    assert await load_after_restart(market, task, is_disk_lost=False) == expected
+    assert paths
+    assert not any(path.exists() for path in paths)
 
 
 @run_with_market()

@@ -1,4 +1,7 @@
-"""Keeps each task's trained networks and prepared form in the object store, so none is redone.
+"""Keeps each task's trained networks in the object store, so that no task is trained twice.
+
+A prepared task is a third as large as its rows, and few are needed beyond their nodes' disks.
+So it is added only once a node has had to prepare it again (journal/task-objects.md).
 
 They are caches in the group of the task's request, and so end with the task. They hold pickles,
 which only a node with the storage key can have written, and which only the same code reads. After
@@ -53,7 +56,7 @@ class DerivedFiles:
     def publish_files(
         self, task: StoredTask, training_hash: str, files: dict[str, CacheFile]
     ) -> None:
-        """Store the files `networks` and `task` in the background, in place of earlier ones."""
+        """Store the file `networks`, and optionally `task`, in the background."""
         networks_key = self._build_networks_key(task.buyer_id, training_hash)
         self._unpublished_networks[networks_key] = files["networks"]
         group_id = task.group_ids[0]
@@ -76,7 +79,8 @@ class DerivedFiles:
         """Return an intact copy of a file of the task whose request is in `group_id`, or None."""
         with suppress(LatticeError, OSError):
             listing = await self._groups.store.get_object(CACHE_PREFIX + group_id, _Listing)
-            if listing is not None and listing.code_fingerprint == compute_code_fingerprint():
+            is_current = listing and listing.code_fingerprint == compute_code_fingerprint()
+            if listing and is_current and kind in listing.names:
                 file = self._cache_directory.allocate_file(kind)
                 with await asyncio.to_thread(open, file, "wb") as stream:
                     await self._groups.read_pieces(listing.names[kind], stream.write)

@@ -161,11 +161,9 @@ class TaskCreator:
         await self.task_quota.charge_quota(buyer_id, task_id)
         stored = await self._commit_task(task, objects, split, upload)
         self.owners.claim_task((buyer_id, task_id))
-        cached = self.prepared_tasks.add_task(stored, task_file)
-        self.preparer.derived_files.publish_files(
-            stored, split.training_hash, {"networks": networks_file, "task": cached.file}
-        )
-        return cached.task
+        files = {"networks": networks_file}
+        self.preparer.derived_files.publish_files(stored, split.training_hash, files)
+        return self.prepared_tasks.add_task(stored, task_file).task
 
     async def _complete_task(
         self, existing: StoredTask, split: SplitRequest, upload: TaskUpload
