@@ -25,6 +25,7 @@ from lattice_exchange.store.groups.group_store import (
     GroupStore,
     withdraw_objects,
 )
+from lattice_exchange.tracing.spans import start_span
 
 # The files are plaintext. No deletion has to find them, because none outlasts its use by more.
 IDLE_SECONDS = 25.0
@@ -115,7 +116,8 @@ class ChunkCache:
                     return
                 lost_names.append(name)
 
-        await map_concurrently(fetch_file, chunk_hashes, CONCURRENT_TRANSFER_COUNT)
+        with start_span("task.fetch", "remote", chunk_count=len(chunk_hashes)):
+            await map_concurrently(fetch_file, chunk_hashes, CONCURRENT_TRANSFER_COUNT)
         await withdraw_objects(self._groups.store, lost_names)
         if missing_hash := next((x for x in chunk_hashes if x not in files), None):
             # A whole hash in a log would be the secret of the chunk's key.

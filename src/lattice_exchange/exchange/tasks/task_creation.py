@@ -37,6 +37,7 @@ from lattice_exchange.protocol.api_quotes import Task, TaskRequest, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors, suppress_error
 from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.groups.records import list_group_ids
+from lattice_exchange.tracing.spans import start_span
 
 # A request is forwarded in one message, and its large features as chunks.
 _MAX_FORWARDED_REQUEST_BYTES = 2 * 2**20
@@ -156,7 +157,8 @@ class TaskCreator:
                     buyer_id, task_id, split.request, await standardization
                 )
                 task = replace(task, **spelling._asdict())
-                objects = await self._store_objects(task, split, upload)
+                with start_span("task.store", "remote", chunk_count=len(upload.chunk_files)):
+                    objects = await self._store_objects(task, split, upload)
                 task_file, networks_file = await training
         await self.task_quota.charge_quota(buyer_id, task_id)
         stored = await self._commit_task(task, objects, split, upload)

@@ -38,6 +38,7 @@ from lattice_exchange.store.groups.collection import erase_groups
 from lattice_exchange.store.groups.group_store import GroupStore
 from lattice_exchange.store.groups.records import RECORD_PREFIX
 from lattice_exchange.store.groups.updates import GroupUpdate
+from lattice_exchange.tracing.spans import start_span
 
 DELETION_PREFIX = "task-deletion/"
 # It holds the time up to which uploads were stored unencrypted, until those copies are destroyed.
@@ -75,7 +76,8 @@ class TaskDeleter:
             pass
         self.prepared_tasks.announce_groups(deletion.ended_ids)
         try:
-            is_complete = await erase_groups(store, self.groups.objects, deletion.ended_ids)
+            with start_span("task.erase", "remote"):
+                is_complete = await erase_groups(store, self.groups.objects, deletion.ended_ids)
             if self.archive.is_required and not await self.archive.wait_for_writes():
                 raise LatticeError(ErrorCode.UNAVAILABLE, "the archive has not followed")
             plaintext_before = await store.get_object(PLAINTEXT_KEY, float)
