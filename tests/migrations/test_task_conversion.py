@@ -205,9 +205,10 @@ async def test_first_node_converts_a_restore_that_had_no_storage_key(groups, con
     assert await list_plaintext_keys(groups.store) == []
 
 
-async def test_rows_of_a_damaged_task_stay_until_it_is_repaired(groups, configs, tmp_path):
+@pytest.mark.parametrize("key", ["task/buyer/sold", "blob/task/buyer/sold/retained"])
+async def test_rows_of_a_damaged_task_stay_until_it_is_repaired(groups, configs, tmp_path, key):
     tasks = await write_earlier_market(groups.store)
-    intact = await groups.store.get_document("task/buyer/sold")
+    intact = await groups.store.get_document(key)
     flip_stored_bit(tmp_path / "store.db", intact.key)
 
     await wait_until_migrated(groups.store, configs[0])

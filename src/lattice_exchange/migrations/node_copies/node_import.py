@@ -95,7 +95,10 @@ async def import_writes(
     deposits = [entry for entry in writes.transfers if entry.kind is EntryKind.DEPOSIT]
     withdrawals = [entry for entry in writes.transfers if entry.kind is not EntryKind.DEPOSIT]
     problems = writes.problems + await import_transfers(store, deposits)
-    async with open_groups(store, config) as groups:
-        importer = CopyImporter(groups, writes.directories)
-        results = await importer.import_receipts(writes.receipts)
-    return results, problems + importer.problems + await import_transfers(store, withdrawals)
+    results: list[ImportResult] = []
+    if writes.receipts:
+        async with open_groups(store, config) as groups:
+            importer = CopyImporter(groups, writes.directories)
+            results = await importer.import_receipts(writes.receipts)
+        problems += importer.problems
+    return results, problems + await import_transfers(store, withdrawals)

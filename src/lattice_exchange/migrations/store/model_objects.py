@@ -4,6 +4,7 @@ import structlog
 
 from lattice_exchange.exchange.settlement.model_objects import write_model
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
+from lattice_exchange.migrations.store.damage import suppress_damage
 from lattice_exchange.store.base import DamagedStoreError, Document
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, find_intact_blob, list_chunk_keys
 from lattice_exchange.store.groups.group_store import GroupStore
@@ -16,9 +17,11 @@ async def convert_models(groups: GroupStore) -> bool:
     """Convert and delete each blob. Return False if damage has left one for a later call."""
     is_complete = True
     async for manifest in groups.store.iterate_exported_documents(_MODEL_PREFIX):
-        try:
+        is_converted = False
+        with suppress_damage():
             await _convert_model(groups, manifest)
-        except (DamagedStoreError, ValueError):  # A damaged row of release 0.2.0 has no checksum.
+            is_converted = True
+        if not is_converted:
             structlog.get_logger().error("model_not_converted", key=manifest.key)
             is_complete = False
     return is_complete

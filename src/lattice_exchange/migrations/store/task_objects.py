@@ -31,6 +31,7 @@ from lattice_exchange.exchange.tasks.task_store import (
     read_content,
     write_request,
 )
+from lattice_exchange.migrations.store.damage import suppress_damage
 from lattice_exchange.migrations.store.model_objects import convert_models
 from lattice_exchange.migrations.store.node_groups import open_groups
 from lattice_exchange.protocol.chunks import hash_chunk
@@ -42,7 +43,7 @@ from lattice_exchange.recovery.plaintext_layout import (
     build_chunk_key,
 )
 from lattice_exchange.store.administration import connect_store
-from lattice_exchange.store.base import DamagedStoreError, Document, Put, Store
+from lattice_exchange.store.base import Document, Put, Store
 from lattice_exchange.store.blobs import MANIFEST_PREFIX, find_intact_blob, list_chunk_keys
 from lattice_exchange.store.config import StoreConfig
 from lattice_exchange.store.groups.encryption import GroupKey, parse_label
@@ -92,11 +93,13 @@ async def convert_tasks(store: Store, config: ExchangeConfig) -> None:
     damaged_buyer_ids = set()
     async with open_groups(store, config) as groups:
         async for document in store.iterate_exported_documents(TASK_PREFIX):
-            if (task := _decode_task(document)) is None:
+            task = _decode_task(document)
+            if task is None or not (
+                task.group_ids
+                or await _convert_task(groups, config, task, document.decode(PlaintextTask))
+            ):
                 damaged_buyer_ids.add(document.key.split("/")[1])
                 _logger.error("task_not_converted", key=document.key)
-            elif not task.group_ids:
-                await _convert_task(groups, config, task, document.decode(PlaintextTask))
         is_complete = await convert_models(groups) and not damaged_buyer_ids
     for prefix in (*_BLOB_PREFIXES, TASK_CHUNK_PREFIX, LOCATION_PREFIX):
         await _delete_plaintext(store, prefix, damaged_buyer_ids)
@@ -136,25 +139,25 @@ async def confirm_plaintext_erasure(store_config: StoreConfig) -> None:
 
 
 def _decode_task(document: Document) -> StoredTask | None:
-    with suppress(ValueError):  # A damaged row of release 0.2.0 has no checksum.
+    with suppress_damage():
         return None if document.is_damaged else document.decode(StoredTask)
     return None
 
 
 async def _convert_task(
     groups: GroupStore, config: ExchangeConfig, task: StoredTask, plaintext: PlaintextTask
-) -> None:
+) -> bool:
+    """Return False if the store has no intact copy of the task's request."""
     store, buyer_id = groups.store, task.buyer_id
 
     async def read_document(chunk_hash: str) -> bytes | None:
-        with suppress(DamagedStoreError):
+        with suppress_damage():
             document = await store.get_document(build_chunk_key(buyer_id, chunk_hash))
             return None if document is None else document.value
         return None
 
     if (encoded_request := await _find_request(store, plaintext)) is None:
-        _logger.error("task_lacks_request", buyer_id=buyer_id, task_id=task.task_id)
-        return
+        return False
     lifetime_seconds = _compute_lifetime(groups, config, task)
     hashes = (await asyncio.to_thread(decode_task_request, encoded_request)).list_chunk_hashes()
     names = await _store_chunks(groups, buyer_id, hashes, read_document, lifetime_seconds)
@@ -166,17 +169,22 @@ async def _convert_task(
         task,
         is_incomplete=bool(location_keys and await store.get_expiries(location_keys)),
     )
-    _logger.info("task_converted", buyer_id=buyer_id, task_id=task.task_id)
+    _logger.info(
+        "task_converted", key=plaintext.request_key, missing_chunk_count=len(location_keys)
+    )
+    return True
 
 
 async def _find_request(store: Store, task: PlaintextTask) -> bytes | None:
     """Each version of a task has a copy. A sale that a restore has imported made none."""
-    if (request := await find_intact_blob(store, task.request_key)) is not None:
-        return request
     prefix = f"{MANIFEST_PREFIX}{task.request_key.rpartition('/')[0]}/"
-    async for copy in store.iterate_exported_documents(prefix):
-        if request := await find_intact_blob(store, copy.key.removeprefix(MANIFEST_PREFIX)):
-            return request
+    keys = [
+        x.key.removeprefix(MANIFEST_PREFIX) async for x in store.iterate_exported_documents(prefix)
+    ]
+    for key in sorted(keys, key=lambda x: x != task.request_key):
+        with suppress_damage():
+            if request := await find_intact_blob(store, key):
+                return request
     return None
 
 
@@ -247,7 +255,7 @@ async def _delete_plaintext(store: Store, prefix: str, kept_buyer_ids: set[str])
     async for document in store.iterate_exported_documents(prefix):
         if document.key.removeprefix(prefix).partition("/")[0] not in kept_buyer_ids:
             if prefix in _BLOB_PREFIXES:
-                with suppress(ValueError):
+                with suppress_damage():
                     keys += list_chunk_keys(document)
             keys.append(document.key)
         if len(keys) >= _DELETION_BATCH_SIZE:
