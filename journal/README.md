@@ -12,6 +12,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Cheats that the evidence cannot show](undetected-cheats.md)
 - [Enrollment speed](audit-speed.md)
 - [Large messages on a clinic's link](clinic-link.md)
+- [Intervals for the classes' pooled gains](class-intervals.md)
 - [The baseline](baseline.md)
 - [512 classes](class-limit.md)
 - [Partial AUROC and average precision](detection-metrics.md)

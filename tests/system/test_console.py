@@ -104,7 +104,8 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
     assert page.locator("dd").all_inner_texts() == ["s0002"]
     points = page.get_by_role("img", name="Learning curve").locator("circle")
     assert points.count() == len(quote.learning_curve) > 1
-    assert page.get_by_role("img", name="Recall gain by class").locator("rect").count() == 2
+    table = page.get_by_role("table").filter(has_text="Pooled recall gain")
+    expect(table.get_by_role("row").filter(has_text=" to ")).to_have_count(2)
 
     page.get_by_role("button", name=f"Pay {format_cents(quote.price_cents)}").click()
     with page.expect_download() as download:

@@ -118,7 +118,10 @@ def _list_pooled_rows(quote: Quote) -> list[_Row]:
             "Sold sellers only",
             _format_gain(*offered) if quote.lines and offered != predicted else "",
         ),
-        ("Pooled recall gain", _format_gains(quote.class_gains)),
+        (
+            "Pooled recall gain",
+            ", ".join(map(": ".join, quote_summary.list_pooled_class_gains(quote))),
+        ),
         ("Pooled subgroup gain", _format_gains(quote.group_gains)),
         ("Gain by row count", curve if quote.estimate == "simulated" else ""),
     ]

@@ -385,6 +385,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         omitted: Every named seller that is not sold. A search of the whole market lists only a
             few: see `omitted_counts`.
         class_gains: Recall gain by class name, from the pooled training of `predicted_gain`.
+            It omits a class whose interval is too wide for one.
+        class_gain_intervals: The 90% intervals of those gains.
         group_gains: Metric gain by subgroup name, from that training.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
         validation_defect: The check that the validation set fails, which raises the reserve.
@@ -446,6 +448,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     omitted: list[OmittedSeller]
     pilot_ids: list[str]
     class_gains: dict[str, float]
+    class_gain_intervals: dict[str, tuple[float, float]] = {}
     group_gains: dict[str, float]
     learning_curve: list[tuple[int, float]]
     validation_defect: ValidationDefect | None = None

@@ -9,6 +9,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.estimation.class_intervals import estimate_unlisted_shares
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.unsketched_classes import include_unsketched_classes
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -75,7 +76,7 @@ class SimulatedValuator:
                 offered_gain=self._round_gain(offered.predicted_gain),
                 offered_interval=self._round_interval(offered, valuation.selection_bias),
             )
-        return self._add_prediction(valuation, predicted)
+        return self._add_prediction(valuation, predicted, profiles)
 
     def simulate_mix(
         self, profiles: Sequence[SellerProfile], report_progress: Callable[[float], None]
@@ -131,17 +132,19 @@ class SimulatedValuator:
             delivered_baseline_score=valuation.baseline_score,
         )
 
-    def _add_prediction(self, valuation: Valuation, estimate: Estimate) -> Valuation:
-        breakdown = self.valuator.breakdown
+    def _add_prediction(
+        self, valuation: Valuation, estimate: Estimate, profiles: Sequence[SellerProfile]
+    ) -> Valuation:
+        session, breakdown = self.valuator.session, self.valuator.breakdown
         means = np.mean([*map(breakdown.scorer.compute_row_means, self._baseline_probabilities)], 0)
         breakdown = replace(breakdown, baseline_row_means=means)
-        class_gains, group_gains = breakdown.compute_pooled_gains(estimate)
+        mix = session.include_stored_rows(session.estimate_mix(profiles, is_final=True).mix)
+        shares = estimate_unlisted_shares(session.task, mix)
         return replace(
             valuation,
             predicted_gain=self._round_gain(estimate.predicted_gain),
             gain_interval=self._round_interval(estimate, valuation.selection_bias),
-            class_gains=class_gains,
-            group_gains=group_gains,
+            **breakdown.describe_pooled_gains(estimate, shares)._asdict(),
             learning_curve=tuple(
                 (row_count, self._round_gain(gain)) for row_count, gain in estimate.learning_curve
             ),

@@ -175,6 +175,7 @@ class Valuation:
     cheapest_price_cents: int | None = None
     pilot_ids: tuple[str, ...] = ()
     class_gains: dict[int, float] = field(default_factory=dict)
+    class_gain_intervals: dict[int, tuple[float, float]] = field(default_factory=dict)
     group_gains: dict[int, float] = field(default_factory=dict)
     learning_curve: tuple[tuple[int, float], ...] = ()
     validation_defect: ValidationDefect | None = None

@@ -11,10 +11,12 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.text.explanations import COPY_REASONS
 from lattice_exchange.valuation.estimation.absent_recalls import include_absent_recalls
 from lattice_exchange.valuation.estimation.breakdown import Breakdown, build_breakdown
+from lattice_exchange.valuation.estimation.class_intervals import estimate_unlisted_shares
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.budget_search import search_within_budget
 from lattice_exchange.valuation.pricing.candidate_mixes import CandidateMixes
@@ -199,6 +201,12 @@ class Valuator:
             surrogate_gain=round_figure(self.session.fusion.measure_sketch_gain(offer.deliverable)),
         )
 
+    def estimate_breakdown(self, profiles: Sequence[SellerProfile]) -> tuple[Estimate, Mix]:
+        """Return the estimate that gives the gains by class, and the rows that it stands for."""
+        session, entry = self.session, self.session.estimate_mix(profiles, is_final=True)
+        mix = session.include_stored_rows(entry.mix)
+        return include_absent_recalls(session.task, mix, entry.estimate, session.cache), mix
+
     def _add_prediction(
         self,
         valuation: Valuation,
@@ -208,9 +216,7 @@ class Valuator:
         is_final: bool,
     ) -> Valuation:
         if is_final:
-            session, entry = self.session, self.session.estimate_mix(profiles, is_final=True)
-            mix = session.include_stored_rows(entry.mix)
-            estimate = include_absent_recalls(session.task, mix, entry.estimate, session.cache)
+            estimate, mix = self.estimate_breakdown(profiles)
         else:
             estimate = self.session.estimate_ranking_entry(profiles, is_exact=True)
         valuation = replace(
@@ -219,14 +225,13 @@ class Valuator:
             gain_interval=self._compute_interval(estimate, selection_bias),
             pilot_ids=estimate.pilot_ids,
         )
-        return self._add_breakdown(valuation, estimate) if is_final else valuation
+        return self._add_breakdown(valuation, estimate, mix) if is_final else valuation
 
-    def _add_breakdown(self, valuation: Valuation, estimate: Estimate) -> Valuation:
-        class_gains, group_gains = self.breakdown.compute_pooled_gains(estimate)
+    def _add_breakdown(self, valuation: Valuation, estimate: Estimate, mix: Mix) -> Valuation:
+        shares = estimate_unlisted_shares(self.session.task, mix)
         return replace(
             valuation,
-            class_gains=class_gains,
-            group_gains=group_gains,
+            **self.breakdown.describe_pooled_gains(estimate, shares)._asdict(),
             learning_curve=tuple(
                 (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
             ),

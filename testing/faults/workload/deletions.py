@@ -6,6 +6,7 @@ import random
 import numpy as np
 
 from lattice_exchange import LatticeError
+from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
 from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 from testing.faults.checker.access import SUSPENSION_CODES, TRANSIENT_CODES
@@ -48,8 +49,9 @@ class DeletionTraffic:
 
     def _upload_task(self, task_number: int) -> Task:
         cluster, buyer_id = self._context.cluster, self._buyer_id
-        with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            features, labels = arrays["features"], arrays["labels"]
+        # `np.load` is not thread-safe in every Python 3.11.
+        table = read_table(cluster.market.get_buyer_path(buyer_id, "train"))
+        features, labels = table.features, table.labels
         indices = np.arange(MAX_INLINE_BYTES // (4 * features.shape[1]) + 1) % len(labels)
         generator = np.random.default_rng(task_number // TASKS_PER_TRAINING_SET)
         with cluster.create_client(buyer_id) as client:

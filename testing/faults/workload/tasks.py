@@ -4,9 +4,8 @@ import asyncio
 import itertools
 from collections import Counter, defaultdict
 
-import numpy as np
-
 from lattice_exchange import LatticeError, ModelSpec
+from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
 from testing.clusters import shift_training_set
 from testing.faults.checker.access import SUSPENSION_CODES, TRANSIENT_CODES
@@ -69,8 +68,9 @@ class TaskSupply:
 
     def _upload_task(self, buyer_id: str, model: ModelSpec, task_number: int) -> Task:
         cluster = self._context.cluster
-        with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            features, labels = shift_training_set(arrays["features"], task_number), arrays["labels"]
+        # `np.load` is not thread-safe in every Python 3.11.
+        table = read_table(cluster.market.get_buyer_path(buyer_id, "train"))
+        features, labels = shift_training_set(table.features, task_number), table.labels
         validation_file = cluster.market.get_buyer_path(buyer_id, "validation")
         with cluster.create_client(buyer_id) as client:
             return client.create_task(

@@ -83,7 +83,8 @@ def test_sensitivity_of_label_groups_is_quoted_and_delivered(client, tables):
     assert quote.baseline_score == pytest.approx(baseline, abs=0.5)
     assert quote.predicted_gain == pytest.approx(pooled - baseline, rel=0.4)
     assert list(estimator.classes_) == ["Benign", "Malignant"]
-    assert sorted(quote.class_gains) == ["benign", "malignant"]
+    assert sorted(quote.delivered_class_gains) == ["benign", "malignant"]
+    assert quote.class_gains == {}
     probabilities = estimator.predict_proba(validation[0])
     delivered = score_probabilities(probabilities, np.arange(2), validation[1], point).sensitivity
     assert delivered - baseline >= quote.deliverable_gain - 0.5

@@ -37,6 +37,7 @@ from testing.waiting import wait_until
 SELLER_IDS = ["s0000", "s0001"]
 SIMULATED_FIELDS = {
     *("estimate", "estimator_version", "fast_offered_gain", "learning_curve", "class_gains"),
+    "class_gain_intervals",
     *("predicted_gain", "gain_interval", "offered_gain", "offered_interval", "group_gains"),
 }
 IDENTITY_FIELDS = {"quote_id", "issued_at", "expires_at", "signed"}

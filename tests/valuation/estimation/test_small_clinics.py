@@ -159,11 +159,17 @@ def test_gains_are_accurate_for_a_seller_that_lacks_the_rare_classes():
     assert measure_max_class_error(quote, truth) < 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a class's few rows")
-def test_class_gains_are_accurate_for_a_small_clinic_that_holds_unlisted_classes():
-    quote, truth = quote_skewed_seller(2_500, held_class_count=10, model=ModelSpec())
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_class_gains_are_accurate_for_a_small_clinic_that_holds_unlisted_classes(seed):
+    quote, truth = quote_skewed_seller(2_500, held_class_count=10, model=ModelSpec(), seed=seed)
 
+    pooled, baseline = truth.combined.class_recalls, truth.baseline.class_recalls
+    intervals = quote.class_gain_intervals
+    misses = [measure_interval_miss(y, pooled[x] - baseline[x]) for x, y in intervals.items()]
     assert measure_max_class_error(quote, truth) < 20
+    assert quote.class_gains.keys() < intervals.keys()
+    assert np.count_nonzero(misses) <= 2  # Of about ten 90% intervals.
+    assert max(misses) < 10
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sketch shows a class's few rows")

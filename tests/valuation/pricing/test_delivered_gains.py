@@ -190,7 +190,7 @@ def test_rare_class_that_only_pooled_training_improves_is_not_quoted_that_gain(m
     figure = quote.delivered_class_gains[RARE_CLASS]
     recalls = measure_recalls(predict_probabilities(layers, VALIDATION.features), VALIDATION.labels)
     assert figure.current_score + figure.gain + 0.5 == pytest.approx(recalls[RARE_CLASS], abs=1)
-    assert quote.class_gains[RARE_CLASS] > figure.interval[1] + 10
+    assert np.mean(quote.class_gain_intervals[RARE_CLASS]) > figure.interval[1] + 10
 
 
 def test_deductions_account_for_the_margin(market):

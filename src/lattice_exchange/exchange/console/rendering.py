@@ -83,6 +83,7 @@ _ENVIRONMENT.globals.update(
     describe_void=explanations.describe_void,
     describe_withholding=quote_summary.describe_withholding,
     list_main_figures=quote_summary.list_main_figures,
+    list_pooled_class_gains=quote_summary.list_pooled_class_gains,
     list_price_steps=quote_summary.list_price_steps,
     list_warnings=quote_summary.list_warnings,
     csrf_token=None,

@@ -308,6 +308,7 @@ class QuoteService:
             omitted=[*unavailable[:named_count], *valuation.omitted],
             pilot_ids=list(valuation.pilot_ids),
             class_gains=_name_keys(valuation.class_gains, class_names),
+            class_gain_intervals=_name_keys(valuation.class_gain_intervals, class_names),
             group_gains=_name_keys(valuation.group_gains, task.group_names),
             current_score=math.nan if valuation.current_score is None else valuation.current_score,
             has_current_scores=valuation.current_score is not None,

@@ -107,6 +107,14 @@ def list_price_steps(quote: Quote) -> list[Figure]:
     return [*steps, Figure("Price", format_cents(quote.price_cents))]
 
 
+def list_pooled_class_gains(quote: Quote) -> list[tuple[str, str]]:
+    """Return each class's name, and its recall gain under pooled training with the interval."""
+    texts = {name: f"{gain:+.0f}" for name, gain in quote.class_gains.items()}
+    for name, (lower, upper) in quote.class_gain_intervals.items():
+        texts[name] = f"{texts.pop(name, 'uncertain')} ({lower:+.0f} to {upper:+.0f})"
+    return list(texts.items())
+
+
 def describe_withholding(gain: DeliveredGain, *, is_group: bool) -> str:
     """Say why `gain` has no figures. It is empty if it has them."""
     if gain.withheld_reason is None:

@@ -7,7 +7,7 @@ nothing more of the unsold model. journal/readable-quote.md compares the alterna
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from scipy.special import expit, logit
@@ -17,6 +17,11 @@ from lattice_exchange.models.operating_point import shift_logits, threshold_pred
 from lattice_exchange.protocol.api_quotes import DeliveredGain
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import RANKING_METRICS
+from lattice_exchange.valuation.estimation.class_intervals import (
+    MAX_INFORMATIVE_WIDTH,
+    compute_error_terms,
+    compute_interval_ends,
+)
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.fusion.task_fusion import Fusion
 from lattice_exchange.valuation.estimation.session import TaskSession
@@ -37,6 +42,14 @@ _FLOAT32_TOLERANCE_POINTS = 2e-4
 
 DeliveredGains = tuple[dict[int, DeliveredGain], dict[int, DeliveredGain]]
 """By class index, and by subgroup index."""
+
+
+class PooledGains(NamedTuple):
+    """Those fields of a `Valuation`."""
+
+    class_gains: dict[int, float]
+    class_gain_intervals: dict[int, tuple[float, float]]
+    group_gains: dict[int, float]
 
 
 @dataclass(frozen=True)
@@ -82,11 +95,27 @@ class Breakdown:
         )
         return cls(scorer, row_means, score, subset_scores, row_counts, variance_factor)
 
-    def compute_pooled_gains(self, estimate: Estimate) -> tuple[dict[int, float], dict[int, float]]:
-        """Return the gains of pooled training over the baseline, by class and by subgroup."""
+    def measure_pooled_gains(self, estimate: Estimate) -> FloatArray:
+        """Return the gains of pooled training over the baseline, in whole points."""
         scores = self.scorer.average_rows(estimate.row_accuracies, estimate.row_values)
-        gains = _list_whole_points(scores - self.baseline_row_means)
-        return split_by_kind(zip(self.scorer.subsets, gains, strict=True))
+        return np.asarray(np.rint(scores - self.baseline_row_means) + 0.0)
+
+    def describe_pooled_gains(self, estimate: Estimate, unlisted_shares: FloatArray) -> PooledGains:
+        """Return the released form of `measure_pooled_gains`. See `estimate_unlisted_shares`."""
+        subsets, gains = self.scorer.subsets, self.measure_pooled_gains(estimate)
+        class_gains, group_gains = split_by_kind(zip(subsets, gains.tolist(), strict=True))
+        if self.scorer.scorer.operating_point is not None:
+            return PooledGains({}, {}, group_gains)  # The estimate's recalls ignore the threshold.
+        indices = [index for index, subset in enumerate(subsets) if not subset.is_group]
+        keys = [subsets[index].key for index in indices]
+        row_counts = np.array([len(subsets[index].rows) for index in indices], float)
+        baselines, gains = self.baseline_row_means[indices], gains[indices]
+        terms = compute_error_terms(baselines, gains, row_counts, unlisted_shares[keys])
+        lower, upper = compute_interval_ends(baselines, gains, terms).round(3)
+        ends = zip(*map(_list_whole_points, (np.floor(lower), np.ceil(upper))), strict=True)
+        intervals = dict(zip(keys, ends, strict=True))
+        known_keys = [key for key, (x, y) in intervals.items() if y - x <= MAX_INFORMATIVE_WIDTH]
+        return PooledGains({key: class_gains[key] for key in known_keys}, intervals, group_gains)
 
     def measure_gains(self, logits: FloatArray, expected_loss: float = 0.0) -> FloatArray:
         """Return the gains over the current model, after `expected_loss` points from each score."""

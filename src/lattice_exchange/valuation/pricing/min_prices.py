@@ -105,6 +105,7 @@ def _remove_declined_lines(
             gain_interval=valuation.gain_interval,
             pilot_ids=valuation.pilot_ids,
             class_gains=valuation.class_gains,
+            class_gain_intervals=valuation.class_gain_intervals,
             group_gains=valuation.group_gains,
             learning_curve=valuation.learning_curve,
         )
