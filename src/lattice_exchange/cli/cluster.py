@@ -36,7 +36,7 @@ def start_cluster(
     state_directory: StateOption,
     node_count: Annotated[
         int | None,
-        typer.Option("--nodes", min=1, help="Exchange nodes. Default: one for every 16 workers."),
+        typer.Option("--nodes", min=1, help="Exchange nodes. Default: 1."),
     ] = None,
     replica_count: Annotated[
         int | None,

@@ -1,9 +1,11 @@
 """`lattice exchange`: configure and run an exchange node."""
 
 import asyncio
+from collections.abc import Mapping
 from importlib import import_module
+from itertools import chain
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -12,6 +14,7 @@ from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.main import run_node
 from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.process_layout import count_buyer_processes, list_buyer_api_urls
 from lattice_exchange.exchange.provisioning import (
     CONFIG_FILE_NAME,
     NodeEndpoint,
@@ -44,6 +47,14 @@ def initialize_node(
     api_port: Annotated[int, typer.Option(min=1, max=65_535)] = 8443,
     gateway_port: Annotated[int, typer.Option(min=1, max=65_535)] = 8444,
     worker_count: Annotated[int, typer.Option("--workers", min=1, help="One a core.")] = 4,
+    buyer_process_count: Annotated[
+        int | None,
+        typer.Option(
+            "--buyer-processes",
+            min=0,
+            help="Each takes two further ports. Default: one for 8 workers, if there are over 12.",
+        ),
+    ] = None,
     store_file: Annotated[
         Path | None,
         typer.Option("--store", help="From `lattice replica provision`. Default: embedded SQLite."),
@@ -85,6 +96,12 @@ def initialize_node(
         settings["archive"] = resolve_location(archive, Path.cwd())
     if failure_domain is not None:
         settings["failure_domain"] = failure_domain
+    if buyer_process_count is None and not config_file.exists():
+        buyer_process_count = count_buyer_processes(worker_count) or None
+    if buyer_process_count is not None:
+        settings["buyer_process_ports"] = _choose_buyer_ports(
+            settings, buyer_process_count, api_port, gateway_port
+        )
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
         directory / "nodes" / node_id,
@@ -98,6 +115,7 @@ def initialize_node(
     summary = {
         "config_file": config_file,
         "api_url": config.api_url,
+        "buyer_api_urls": list_buyer_api_urls(config),
         "gateway_url": config.gateway_url,
         "key_id": KeyFiles.locate_files(config).load_signer().key_id,
         "ca_file": keys.authority.certificate_file,
@@ -133,6 +151,18 @@ def run_exchange(config_file: Annotated[Path, typer.Option("--config")]) -> None
 def compile_kernels() -> None:
     """Compile the numerical code now, which otherwise delays a version's first start."""
     import_module("lattice_exchange.exchange.worker_setup")
+
+
+def _choose_buyer_ports(
+    settings: Mapping[str, Any], process_count: int, api_port: int, gateway_port: int
+) -> list[list[int]]:
+    """Keep an existing node's pairs of ports, and continue after its highest port."""
+    pairs: list[list[int]] = settings.get("buyer_process_ports", [])[:process_count]
+    ports = settings.get("api_port", api_port), settings.get("gateway_port", gateway_port)
+    while len(pairs) < process_count:
+        last_port = max(chain(ports, *pairs))
+        pairs.append([last_port + 1, last_port + 2])
+    return pairs
 
 
 def _list_config_files(directory: Path) -> list[Path]:

@@ -1,7 +1,7 @@
 """Configuration of an exchange node, read from a TOML file."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -9,12 +9,14 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.migrations.node_config import RETIRED_SETTING_NAMES
 from lattice_exchange.protocol.api import MAX_TASK_BYTES, Identifier
 from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.archive_locations import resolve_location
 from lattice_exchange.store.config import StoreConfig, resolve_store_path
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+ProcessRole = Literal["all", "sellers", "buyers"]
 
 DEFAULT_CACHE_BYTES = 128 * 2**20
 
@@ -42,6 +44,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         archive_wait_seconds: With `archive`, how long a receipt or transfer waits for the archive
             before it gets `outcome_unknown`. 0 means the default.
         worker_count: Valuation processes; each uses at most one core.
+        buyer_process_ports: For each child process that serves buyers, an API port and a port for
+            the other nodes. See `process_layout`. After a change, repeat `lattice exchange init`.
+        process_role: Whom this process serves. Only `process_layout` sets it.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up, with a quarter as much for sellers' synthetic tables.
         profile_cache_bytes: Disk space for sellers' profiles, of which each takes about 0.5 MB at
@@ -80,6 +85,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     archive_wait_seconds: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_ARCHIVE_WAIT_SECONDS
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
+    buyer_process_ports: tuple[tuple[Port, Port], ...] = ()
+    process_role: ProcessRole = "all"
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
     profile_cache_bytes: PositiveInt = 2_400_000_000
     max_queue_seconds: PositiveFloat = 2.5
@@ -106,6 +113,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 def load_config(config_file: Path) -> ExchangeConfig:
     """Read `config_file`. Its relative paths, also those of stores, are relative to it."""
     config = read_config_file(config_file, ExchangeConfig, RETIRED_SETTING_NAMES)
+    if config.process_role != "all":
+        message = f"{config_file} must not set process_role; set buyer_process_ports instead"
+        raise LatticeError(ErrorCode.INVALID_FILE, message)
     paths = {
         name: str(config_file.absolute().parent / value)
         for name, value in msgspec.structs.asdict(config).items()

@@ -15,7 +15,9 @@ from lattice_exchange.exchange.market_keys import (
     MarketKeys,
 )
 from lattice_exchange.exchange.parties.api_keys import hash_secret
+from lattice_exchange.exchange.process_layout import plan_processes
 from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.network.certificates import get_tls_files
 from lattice_exchange.protocol.network.tls import TlsFiles
@@ -24,6 +26,7 @@ from lattice_exchange.store.config import StoreConfig
 from lattice_exchange.store.settings import MongoConfig
 
 CONFIG_FILE_NAME = "config.toml"
+MAX_NODE_ID_LENGTH = 64
 _SHARED_SETTING_NAMES = (
     "archive",
     "archive_wait_seconds",
@@ -99,7 +102,12 @@ def provision_node(
         **settings,
         **key_settings,
     }
-    msgspec.convert(fields, ExchangeConfig)  # Fails here instead of in the node's process.
+    # An invalid field fails here instead of in the node's process.
+    for child in plan_processes(msgspec.convert(fields, ExchangeConfig))[1:]:
+        if len(child.node_id) > MAX_NODE_ID_LENGTH:
+            message = f"the ID {child.node_id!r} exceeds {MAX_NODE_ID_LENGTH} characters"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
+        keys.issue_signing_key(Path(child.signing_key_file), child.node_id)
     write_private_file(directory / CONFIG_FILE_NAME, msgspec.toml.encode(fields))
     (key_directory / "ca.key").unlink(missing_ok=True)  # No node keeps a root's key.
     return directory / CONFIG_FILE_NAME

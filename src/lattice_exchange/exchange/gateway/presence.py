@@ -12,6 +12,7 @@ from functools import reduce
 import msgspec
 from cachetools import TTLCache
 
+from lattice_exchange.exchange.config import ProcessRole
 from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.ledger.policy_rules import find_sale_objection
 from lattice_exchange.protocol.gateway.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
@@ -102,6 +103,7 @@ class Announcements(msgspec.Struct, frozen=True):
         suspected_process_ids: The silent nodes that every other should watch.
         failure_domain: That of its configuration.
         has_shortage: Whether it lacks workers or disk space, which its sellers' requests need.
+        role: Its `ExchangeConfig.process_role`.
     """
 
     refusals: dict[str, str] = {}
@@ -116,10 +118,12 @@ class Announcements(msgspec.Struct, frozen=True):
     suspected_process_ids: frozenset[str] = frozenset()
     failure_domain: str | None = None
     has_shortage: bool = False
+    role: ProcessRole = "all"
 
     def can_serve_sellers(self) -> bool:
         """Return whether another gateway may advise its sellers to move to this one."""
-        return self.is_initialized and not (self.has_recent_outage or self.has_shortage)
+        is_impaired = self.has_recent_outage or self.has_shortage
+        return self.is_initialized and not is_impaired and self.role != "buyers"
 
 
 class PresenceView:
@@ -137,6 +141,7 @@ class PresenceView:
         suspected_process_ids: See `Announcements`.
         failure_domain: Likewise.
         has_shortage: Likewise.
+        role: Likewise.
     """
 
     def __init__(self, node_id: str, gateway_url: str, api_url: str = "") -> None:
@@ -155,6 +160,7 @@ class PresenceView:
         self._overdue_process_ids: set[str] = set()
         self.failure_domain: str | None = None
         self.has_shortage = False
+        self.role: ProcessRole = "all"
         self._policies: dict[str, tuple[Policy, ...]] = {}
         self._redialing_ids: TTLCache[str, None] = TTLCache(math.inf, GRACE_SECONDS)
         self._reports: dict[str, dict[str, Presence]] = {}  # By seller ID and process ID.
@@ -244,6 +250,7 @@ class PresenceView:
             self.suspected_process_ids,
             self.failure_domain,
             self.has_shortage,
+            self.role,
         )
 
     def set_announcements(self, process_id: str, announcements: Announcements) -> None:
@@ -261,15 +268,24 @@ class PresenceView:
             if not changed_ids.isdisjoint(reports):
                 self._merge_reports(seller_id)
 
-    def rank_nodes(self, key: str, cache_version: str | None = None) -> list[str]:
+    def count_gateways(self) -> int:
+        """Return the number of live processes that serve sellers, and at least 1."""
+        nodes: list[Announcements | PresenceView] = [self, *self.peer_announcements.values()]
+        return max(1, sum(node.role != "buyers" for node in nodes))
+
+    def rank_nodes(
+        self, key: str, cache_version: str | None = None, *, for_buyers: bool = False
+    ) -> list[str]:
         """Return the gateway URLs of the live nodes in the rendezvous order of `key`.
 
         A node that joins or leaves changes the first entry only for its own share of the keys.
 
         Args:
             cache_version: If set, only the nodes that announce it are ranked.
+            for_buyers: Omit the processes that serve only sellers.
         """
         nodes: list[Announcements | PresenceView] = [self, *self.peer_announcements.values()]
+        nodes = [x for x in nodes if not (for_buyers and x.role == "sellers")]
         urls = {x.gateway_url for x in nodes if cache_version in (None, x.cache_version)}
         return sorted(urls - {""}, key=lambda x: hashlib.sha256(f"{x} {key}".encode()).digest())
 

@@ -141,8 +141,8 @@ class Peers:
         self.register_method(_CANCEL_CALL, self._cancel_served_call)
 
     def rank_nodes(self, key: str) -> list[str]:
-        """Return the live, unsuspected nodes with this code, in the rendezvous order of `key`."""
-        urls = self._presence.rank_nodes(key, self._code_version)
+        """Return the unsuspected nodes that value with this code, in `key`'s rendezvous order."""
+        urls = self._presence.rank_nodes(key, self._code_version, for_buyers=True)
         return [url for url in urls if url not in self.suspected_urls]
 
     def spread_nodes(self, key: str) -> list[str]:

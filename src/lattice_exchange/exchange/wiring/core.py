@@ -162,7 +162,8 @@ class CoreServices(ABC):
 
     def is_assigned(self, key: str) -> bool:
         """Return whether this node is among those that take over the pending work `key`."""
-        return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
+        urls = self.presence.rank_nodes(key, for_buyers=True)
+        return self.config.gateway_url in urls[:_STANDBY_NODE_COUNT]
 
     async def announce_shortage(self) -> None:
         """Tell the gateway and the peers whether this node lacks workers or disk space."""
@@ -179,6 +180,7 @@ class CoreServices(ABC):
         self.outages = OutageTracker(self.clock)
         self.presence = PresenceView(config.node_id, config.gateway_url, config.api_url)
         self.presence.failure_domain = config.failure_domain
+        self.presence.role = config.process_role
         self.roster_publisher = rosters.RosterPublisher(
             store, self.events, self.presence, self.outages
         )

@@ -72,7 +72,7 @@ class SellerServices(QuoteServices):
     def _build_training(self) -> None:
         self.pacer = slots.Pacer(
             self.config.market.max_concurrent_pilots,
-            lambda: 1 + len(self.presence.peer_announcements),
+            self.presence.count_gateways,
             self.roster_publisher.is_store_congested,
         )
         self.runner = PilotRunner(

@@ -114,7 +114,7 @@ class SettlementServices(SellerServices):
 
         async def sweep_payments() -> None:
             await self.payments.sweep_payments(fence)
-            if self.payments.shortage_count > shortage_count and self.presence.peer_announcements:
+            if self.payments.shortage_count > shortage_count and self.presence.count_gateways() > 1:
                 should_release.set()
 
         should_release, shortage_count = asyncio.Event(), self.payments.shortage_count

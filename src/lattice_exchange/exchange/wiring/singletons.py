@@ -23,7 +23,8 @@ async def run_on_one_node(
     async def compete_for_lease() -> None:
         if await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS):
             await asyncio.sleep(_LEASE_HANDOVER_SECONDS)
-        elif len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
+        elif node.presence.count_gateways() - 1 > _MAX_EAGER_PEER_COUNT:
             await asyncio.sleep(_LEASE_SECONDS - _LEASE_RETRY_SECONDS)
 
-    await run_periodically(compete_for_lease, _LEASE_RETRY_SECONDS)
+    if node.config.process_role != "buyers":  # Its parent competes instead.
+        await run_periodically(compete_for_lease, _LEASE_RETRY_SECONDS)

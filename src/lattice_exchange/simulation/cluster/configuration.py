@@ -7,6 +7,7 @@ from typing import Any
 
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_keys import MarketKeys
+from lattice_exchange.exchange.process_layout import count_buyer_processes, list_buyer_api_urls
 from lattice_exchange.exchange.provisioning import (
     CONFIG_FILE_NAME,
     NodeEndpoint,
@@ -18,7 +19,6 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.config import SellerConfig, write_config
 from lattice_exchange.simulation.cluster.options import (
     DEFAULT_REPLICA_COUNT,
-    WORKERS_PER_NODE,
     ClusterOptions,
     compute_cache_bytes,
     compute_total_worker_count,
@@ -123,10 +123,8 @@ def _add_exchange_nodes(
     seller_count: int,
 ) -> None:
     total_worker_count = compute_total_worker_count(seller_count)
-    existing_count = len(state.api_urls)
-    node_count = (
-        options.node_count or existing_count or math.ceil(total_worker_count / WORKERS_PER_NODE)
-    )
+    existing_count = len(state.list_processes("exchange"))
+    node_count = options.node_count or existing_count or 1
     worker_count = options.worker_count or math.ceil(total_worker_count / node_count)
     settings = {
         "worker_count": worker_count,
@@ -143,9 +141,18 @@ def _add_exchange_nodes(
         directory = state_directory / "exchanges" / node_id
         # Like each replica, each node of a replicated cluster stands for a machine.
         domain = {"failure_domain": node_id} if state.replica_count > 1 else {}
-        config_file = provision_node(directory, node_id, endpoint, keys, store, domain | settings)
+        process_count = options.buyer_process_count
+        if process_count is None:
+            process_count = count_buyer_processes(worker_count)
+        node_settings = domain | settings
+        if process_count:
+            ports = [(reserve_port(), reserve_port()) for _ in range(process_count)]
+            node_settings["buyer_process_ports"] = ports
+        config_file = provision_node(directory, node_id, endpoint, keys, store, node_settings)
         config = load_config(config_file)
-        state.api_urls.append(config.api_url)
+        # The first URLs are those of the nodes, in the order of `processes`.
+        state.api_urls.insert(index, config.api_url)
+        state.api_urls += list_buyer_api_urls(config)[1:]
         state.gateway_urls.append(config.gateway_url)
         add_process(state, "exchange", node_id, config_file, Path(config.data_directory))
 

@@ -13,8 +13,6 @@ DEFAULT_DEPOSIT_CENTS = 1_000_000_000
 # holds every seller's file, so its default leaves room for experiments.
 LOCAL_TASKS_PER_DAY = 1_000
 LOCAL_FREE_DELIVERIES_PER_DAY = 1_000_000
-# One event loop keeps about this many workers busy.
-WORKERS_PER_NODE = 16
 MIN_WORKER_COUNT = 4
 _MIN_CACHE_BYTES = 16 * 2**20
 _CACHE_BYTES_PER_SELLER = 2 * 2**20
@@ -25,9 +23,11 @@ class ClusterOptions:
     """How to build a cluster. Settings apply only when a process is first configured.
 
     Attributes:
-        node_count: Exchange nodes. Defaults to the existing nodes, or to one for every 16 workers.
+        node_count: Exchange nodes. Defaults to the existing nodes, or to one.
         replica_count: 3 for MongoDB, or 1 for SQLite. Defaults to the existing store, or to 3.
         worker_count: Valuation processes in each node. By default the nodes share the cores.
+        buyer_process_count: Each node's children that serve buyers. By default it follows from
+            `worker_count`.
         deposit_cents: The one-time deposit of each buyer.
         tasks_per_day: The default task quota of a buyer.
         wait_for_pilots: Also wait for the first pilots, without which MLP quotes are less accurate.
@@ -42,6 +42,7 @@ class ClusterOptions:
     node_count: int | None = None
     replica_count: int | None = None
     worker_count: int | None = None
+    buyer_process_count: int | None = None
     deposit_cents: int = DEFAULT_DEPOSIT_CENTS
     tasks_per_day: int = LOCAL_TASKS_PER_DAY
     wait_for_pilots: bool = True

@@ -7,6 +7,8 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from lattice_exchange.client import OperatorClient, UnavailableError
+from lattice_exchange.exchange.config import load_config as load_node_config
+from lattice_exchange.exchange.process_layout import list_buyer_api_urls
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.gateway.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
@@ -168,8 +170,14 @@ def _is_node_ready(client: OperatorClient) -> bool:
 
 
 def _list_unpaused_api_urls(state: ClusterState) -> list[str]:
-    nodes = zip(state.list_processes("exchange"), state.api_urls, strict=True)
-    api_urls = [api_url for record, api_url in nodes if not processes.is_paused(record)]
+    records = state.list_processes("exchange")
+    api_urls = []
+    for record, api_url in zip(records, state.api_urls[: len(records)], strict=True):
+        if not processes.is_paused(record):
+            api_urls += [
+                api_url,
+                *list_buyer_api_urls(load_node_config(Path(record.config_file)))[1:],
+            ]
     if not api_urls:
         raise LatticeError(ErrorCode.UNAVAILABLE, "every exchange node is paused")
     return api_urls
