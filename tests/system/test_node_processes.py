@@ -121,9 +121,9 @@ def test_init_divides_a_large_node_and_keeps_its_ports_on_renewal(tmp_path):
     summary = run_lattice_json(*arguments, "--no-archive", "--workers", 30)
     parent, *children = plan_processes(config := load_config(Path(summary["config_file"])))
 
-    assert summary["buyer_api_urls"] == [f"https://127.0.0.1:{x}" for x in (8443, 8447, 8449, 8451)]
-    assert (parent.api_port, parent.gateway_port) == (8445, 8444)
-    assert [child.gateway_port for child in children] == [8446, 8448, 8450, 8452]
+    assert summary["buyer_api_urls"] == [f"https://127.0.0.1:{x}" for x in (8443, 8543, 8643, 8743)]
+    assert (parent.api_port, parent.gateway_port) == (8843, 8444)
+    assert [child.gateway_port for child in children] == [8544, 8644, 8744, 8844]
     assert [child.worker_count for child in children] == [8, 8, 7, 7]
     assert {process.failure_domain for process in (parent, *children)} == {"node"}
 

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Mapping
 from importlib import import_module
-from itertools import chain
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -31,6 +30,10 @@ from lattice_exchange.store.config import SqliteConfig, StoreConfig, load_store_
 from lattice_exchange.store.settings import MongoConfig
 
 app = typer.Typer()
+
+# Nodes on neighbouring ports of one machine then give their children different ones.
+_PORT_STEP = 100
+_MAX_PORT = 65_535
 
 StateOption = Annotated[Path, typer.Option(help="As for `init`.")]
 
@@ -156,13 +159,14 @@ def compile_kernels() -> None:
 def _choose_buyer_ports(
     settings: Mapping[str, Any], process_count: int, api_port: int, gateway_port: int
 ) -> list[list[int]]:
-    """Keep an existing node's pairs of ports, and continue after its highest port."""
-    pairs: list[list[int]] = settings.get("buyer_process_ports", [])[:process_count]
-    ports = settings.get("api_port", api_port), settings.get("gateway_port", gateway_port)
-    while len(pairs) < process_count:
-        last_port = max(chain(ports, *pairs))
-        pairs.append([last_port + 1, last_port + 2])
-    return pairs
+    """Keep an existing node's pairs of ports, and continue in steps of `_PORT_STEP`."""
+    ports = [settings.get("api_port", api_port), settings.get("gateway_port", gateway_port)]
+    pairs: list[list[int]] = [ports, *settings.get("buyer_process_ports", [])[:process_count]]
+    while len(pairs) <= process_count:
+        pairs.append([port + _PORT_STEP for port in pairs[-1]])
+    if max(pairs[-1]) > _MAX_PORT:
+        raise typer.BadParameter(f"{process_count} buyer processes need ports above {_MAX_PORT}")
+    return pairs[1:]
 
 
 def _list_config_files(directory: Path) -> list[Path]:

@@ -34,7 +34,7 @@ def plan_processes(config: ExchangeConfig) -> list[ExchangeConfig]:
     if not (ports := config.buyer_process_ports):
         return [config]
     # The node's usual API port must lead to a process that serves buyers.
-    parent_api_port, *other_api_ports = (api_port for api_port, _ in ports)
+    *other_api_ports, parent_api_port = (api_port for api_port, _ in ports)
     common = replace(
         config, buyer_process_ports=(), failure_domain=config.failure_domain or config.node_id
     )
