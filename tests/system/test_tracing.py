@@ -215,6 +215,19 @@ def test_collector_gets_the_spans_under_the_callers_span(cluster, operator, task
     assert operator.find_traces(trace_id.hex()).traces
 
 
+def test_trace_of_a_new_task_has_its_workers_and_object_servers(cluster, operator):
+    with (
+        cluster.create_client("b0001") as buyer,
+        TracerProvider().get_tracer("buyer").start_as_current_span("upload") as span,
+    ):
+        create_buyer_task(cluster, buyer, "b0001")
+
+    traces = operator.find_traces(f"{span.get_span_context().trace_id:032x}").traces
+
+    names = {span.name for trace in traces for span in trace.spans}
+    assert {"client.body", "worker.queue", "worker.run", "objects.request", "store.write"} <= names
+
+
 def test_dashboard_uses_only_metrics_that_a_node_has(cluster, task):
     metrics = send_request(cluster, 0, "/metrics", api_key=cluster.state.operator_api_key).text
     panels = json.loads((DEPLOY_DIRECTORY / "grafana/lattice.json").read_text())["panels"]

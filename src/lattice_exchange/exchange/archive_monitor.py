@@ -18,6 +18,7 @@ from lattice_exchange.store.archive_markers import (
 )
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
+from lattice_exchange.tracing.spans import start_span
 
 REFRESH_INTERVAL_SECONDS = 1.0
 
@@ -147,6 +148,10 @@ class ArchiveMonitor:
         await self._shared_confirmation.close()
 
     async def _wait_until(self, is_archived: Callable[[], bool]) -> bool:
+        with start_span("archive.wait", "remote"):
+            return await self._poll_progress(is_archived)
+
+    async def _poll_progress(self, is_archived: Callable[[], bool]) -> bool:
         def is_pending() -> bool:
             return self.is_required and not self._is_stalled and not is_archived()
 

@@ -27,6 +27,7 @@ from lattice_exchange.objects.messages import (
 )
 from lattice_exchange.objects.names import decode_content
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.tracing.spans import start_span
 
 T = TypeVar("T")
 
@@ -171,8 +172,9 @@ class ServerLink:
             request = self._session.request(
                 method, ROUTE_PREFIX + route + name, data=payload, timeout=timeout
             )
-            async with request as response:
-                answer = await response.read()
+            with start_span("objects.request", "remote", method=method, address=self.address):
+                async with request as response:
+                    answer = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             self.suspect_server()
             cause = str(error) or f"no answer in {timeout.total} s"

@@ -10,6 +10,7 @@ from lattice_exchange.objects.directory import DirectoryBackend
 from lattice_exchange.objects.names import encode_content, is_enclosed, select_enclosing_paths
 from lattice_exchange.objects.volume import Volume
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.tracing.spans import start_span
 
 _MAX_RESERVE_BYTES = 2**26
 
@@ -21,16 +22,19 @@ class SingleObjectStore(ObjectStore):
         self._volume = volume
 
     async def put_object(self, name: str, content: bytes) -> None:
-        await asyncio.to_thread(self._write_content, name, content)
+        with start_span("objects.request", "remote", method="PUT"):
+            await asyncio.to_thread(self._write_content, name, content)
 
     async def get_object(self, name: str) -> bytes:
-        return await asyncio.to_thread(self._volume.read_content, name)
+        with start_span("objects.request", "remote", method="GET"):
+            return await asyncio.to_thread(self._volume.read_content, name)
 
     async def list_objects(self, prefix: str = "") -> list[str]:
         return await asyncio.to_thread(self._list_live_names, prefix)
 
     async def delete_objects(self, path: str) -> bool:
-        await asyncio.to_thread(self._volume.delete_objects, path)
+        with start_span("objects.request", "remote", method="DELETE"):
+            await asyncio.to_thread(self._volume.delete_objects, path)
         return True
 
     async def measure_spare_bytes(self) -> int | None:

@@ -24,6 +24,7 @@ from lattice_exchange.protocol.chunks import MAX_INLINE_BYTES
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.groups.encryption import GroupKey
 from lattice_exchange.store.groups.group_store import CONCURRENT_TRANSFER_COUNT, GroupStore
+from lattice_exchange.tracing.spans import start_span
 
 # A smaller chunk counts as this much, which bounds the number of files and objects.
 MIN_COUNTED_BYTES = MAX_INLINE_BYTES
@@ -79,7 +80,8 @@ class ChunkWriter:
         """Return the object of each stored chunk by hash, once this node's writes have ended."""
         labels = {self._derive_label(buyer_id, x): x for x in chunk_hashes}
         if writes := [write for label in labels if (write := self._writes.get_task(label))]:
-            await asyncio.wait(writes)
+            with start_span("objects.backlog", "remote", chunk_count=len(writes)):
+                await asyncio.wait(writes)
         await self._publish_labels(labels)
         names = await self._groups.find_objects(labels)
         return {labels[label]: name for label, name in names.items()}
