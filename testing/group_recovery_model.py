@@ -129,7 +129,7 @@ class ModelledGroups:
             self.confirmed_deletions |= deletions
             self.require_no_keys(self.archive.location, deletions)
             if self.generator.random() < 0.5:
-                await archiver.complete_groups(reads_objects=False)
+                await archiver.complete_groups()
 
     async def update_backup(self):
         deletions = set(self.deletions)

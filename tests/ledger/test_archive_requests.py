@@ -74,6 +74,7 @@ async def test_commands_keep_several_requests_in_flight(groups, client, tmp_path
                 counts.open -= 1
         return get_object(name)
 
+    await write_backup(groups.store, LOCATION)
     client.get = get_among_others
     for arguments in [
         ("backup", *write_config(tmp_path, "store", archive=LOCATION)),

@@ -22,6 +22,7 @@ from lattice_exchange.recovery.admission import (
 )
 from lattice_exchange.recovery.archive.capture import StoreCapture
 from lattice_exchange.recovery.archive.commits import CommitConflictError, find_commit_number
+from lattice_exchange.recovery.archive.concurrency import iterate_in_thread
 from lattice_exchange.recovery.archive.groups import ArchivedGroups
 from lattice_exchange.recovery.archive.objects import ArchiveBackend, DamagedArchiveError
 from lattice_exchange.recovery.archive.scrub import Damage, scrub_snapshot
@@ -118,11 +119,13 @@ class Archiver:
         """The state at the last commit that this instance has read or written."""
         return self._writer.snapshot
 
-    def scrub_archive(self) -> None:
-        """Read all of the last state, so that the next update repairs any damage. It blocks."""
-        for result in scrub_snapshot(self._writer.snapshot):
+    async def scrub_archive(self) -> None:
+        """Read the last state, repair its groups, and have the next update repair its rows."""
+        async for result in iterate_in_thread(scrub_snapshot(self.snapshot)):
             if isinstance(result, Damage):
-                self._writer.record_damage(result)
+                await asyncio.to_thread(self._writer.record_damage, result)
+        with suppress(DamagedArchiveError):  # The update then copies every record again.
+            await self._copier.repair_groups(self.snapshot)
 
     async def update_archive(self) -> Snapshot:
         """Archive every write that was acknowledged before this call, and return the new state."""
@@ -136,12 +139,10 @@ class Archiver:
             await self._commit_capture(capture)
         return self._writer.snapshot
 
-    async def complete_groups(self, *, reads_objects: bool) -> None:
-        """Copy and erase what the last state still needs. `reads_objects` also finds damage."""
+    async def complete_groups(self) -> None:
+        """Copy and erase what the last state still needs."""
         await self._copier.compare_groups(self.snapshot)
         await self._copier.process_backlog()
-        if reads_objects:
-            await self._copier.repair_groups(self.snapshot)
 
     def has_later_marker(self, commit_number: int) -> bool:
         """Return whether the archived state was read after that commit. It blocks."""
@@ -309,12 +310,12 @@ async def write_backup(
     )
     archiver = await open_archiver()
     if scrubs_archive:
-        await asyncio.to_thread(archiver.scrub_archive)
+        await archiver.scrub_archive()
     try:
         await archiver.update_archive()
     except CommitConflictError:
         archiver = await _update_beside_archiver(open_archiver, backend)
-    await archiver.complete_groups(reads_objects=scrubs_archive)
+    await archiver.complete_groups()
     return archiver.snapshot
 
 
