@@ -27,7 +27,7 @@ from lattice_exchange.recovery.archive.commits import CommitConflictError
 from lattice_exchange.recovery.archive.groups import ArchivedGroups
 from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.recovery.archive.snapshot import load_snapshot, read_snapshot
-from lattice_exchange.recovery.group_restore import iterate_groups
+from lattice_exchange.recovery.group_verification import iterate_groups
 from lattice_exchange.recovery.market_restore import MarketRestore
 from lattice_exchange.recovery.restore_marker import is_restoring
 from lattice_exchange.store.groups.group_store import LOSS_ERRORS, GroupStore

@@ -12,8 +12,7 @@ from tests.faults.harness import WORKLOAD, create_fault_cluster, run_faults
 
 # Long enough for several reissues and pauses, and dozens of repeated keys and reads after writes.
 LOAD_SECONDS = 20.0
-# A market with a bug may never reach a consistent final state. If it has lost archived writes, the
-# archiver stops, and no withdrawal is confirmed again.
+# A market with a bug may never reach a consistent final state.
 BUG_WORKLOAD = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0, abandons_transfers=True)
 # These bugs share one run, so each is identified by the promise and the text of its violation.
 VIOLATION_PATTERNS = {
@@ -49,7 +48,9 @@ def test_each_bug_is_found_without_faults(tmp_path):
     ],
 )
 def test_bug_loses_acknowledged_writes_in_fault(tmp_path, bug, fault_kind):
-    with create_fault_cluster(tmp_path, replica_count=3, node_count=1, bugs=[bug]) as cluster:
+    # An archive would notice the loss, and the node would then confirm nothing more.
+    options = {"bugs": [bug], "exchange_settings": {"archive": ""}}
+    with create_fault_cluster(tmp_path, replica_count=3, node_count=1, **options) as cluster:
         history = run_faults(cluster, [fault_kind], BUG_WORKLOAD)
 
     assert "durability" in {violation.promise for violation in check_history(history)}

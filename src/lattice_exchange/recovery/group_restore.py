@@ -1,14 +1,14 @@
 """Copies groups from archives back to the object store, as the store's records require.
 
 Invariants:
-    1. A group that any source or the object store has erased stays erased, and its record dies.
+    1. A group that any source or the object store has erased stays erased, with its tasks.
     2. A group's key is written after its objects, and never for an incomplete unsold group. So
        nodes treat an unfinished group as lost, and do not sell it.
     3. Only missing objects are written, so a repeated call resumes, also while nodes serve.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from lattice_exchange.exchange.background import map_concurrently
@@ -22,16 +22,15 @@ from lattice_exchange.recovery.archive.concurrency import (
     CONCURRENT_REQUEST_COUNT,
     process_concurrently,
 )
-from lattice_exchange.recovery.archive.groups import ArchivedGroups, decode_groups, has_content
+from lattice_exchange.recovery.archive.groups import ArchivedGroups
+from lattice_exchange.recovery.erasures import repeat_erasure
+from lattice_exchange.recovery.group_verification import describe_lost_group, iterate_groups
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.groups.collection import erase_groups
 from lattice_exchange.store.groups.records import (
-    RECORD_PREFIX,
     Group,
     GroupStatus,
     build_object_path,
 )
-from lattice_exchange.store.groups.updates import GroupUpdate
 from lattice_exchange.store.retries import retry_store_call
 
 
@@ -73,7 +72,7 @@ class GroupRestorer:
 
         async def check_group(group: Group) -> None:
             if any([await archive.is_erased(group.group_id) for archive in self._sources]):
-                await retry_store_call(self._erase_group, group.group_id)
+                await retry_store_call(repeat_erasure, self._store, self._objects, group)
 
         await process_concurrently(check_group, iterate_groups(self._store))
 
@@ -89,7 +88,7 @@ class GroupRestorer:
                 if not await self._restore_group(group):
                     lost_groups.append(group)
             except ObjectDeletedError:
-                await retry_store_call(self._erase_group, group.group_id)
+                await retry_store_call(repeat_erasure, self._store, self._objects, group)
 
         await process_concurrently(restore_group, iterate_groups(self._store))
         return lost_groups
@@ -128,28 +127,3 @@ class GroupRestorer:
         except (ObjectNotFoundError, ObjectUnavailableError):
             return False
         return True
-
-    async def _erase_group(self, group_id: str) -> None:
-        while True:
-            update = GroupUpdate(self._store)
-            await update.read_documents(group_ids=[group_id])
-            if (group := update.groups.get(group_id)) is not None:
-                update.groups[group_id] = group.mark_dead(self._store.read_time())
-            if await update.commit_changes():
-                await erase_groups(self._store, self._objects, [group_id])
-                return
-
-
-async def iterate_groups(store: Store) -> AsyncIterator[Group]:
-    """Yield the groups to which documents of `store` refer, without those of damaged records."""
-    after = None
-    while page := await retry_store_call(store.export_documents, after, RECORD_PREFIX):
-        for group in filter(has_content, decode_groups(page)):
-            yield group
-        after = page[-1].key
-
-
-def describe_lost_group(holder: str, group: Group) -> str:
-    """Return the problem of a sold `group` whose key or objects `holder` lacks."""
-    referrer = min(key for key, purge_at in group.references.items() if purge_at is None)
-    return f"{holder} lacks an intact copy of group {group.group_id}, which {referrer} needs"

@@ -10,10 +10,10 @@ from lattice_exchange.recovery.archive.concurrency import iterate_in_thread, pro
 from lattice_exchange.recovery.archive.groups import (
     ArchivedGroups,
     decode_groups,
+    has_content,
     list_required_names,
 )
 from lattice_exchange.recovery.archive.snapshot import Snapshot
-from lattice_exchange.recovery.group_restore import describe_lost_group, iterate_groups
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.groups.group_store import LOSS_ERRORS
 from lattice_exchange.store.groups.records import (
@@ -22,6 +22,7 @@ from lattice_exchange.store.groups.records import (
     GroupStatus,
     build_record_key,
 )
+from lattice_exchange.store.retries import retry_store_call
 
 
 async def verify_stored_groups(store: Store, objects: ObjectStore) -> list[str]:
@@ -71,3 +72,18 @@ async def verify_archived_groups(snapshot: Snapshot, *, reads_objects: bool) -> 
 
     await process_concurrently(run_check, iterate_checks())
     return sorted(problems)
+
+
+async def iterate_groups(store: Store) -> AsyncIterator[Group]:
+    """Yield the groups to which documents of `store` refer, without those of damaged records."""
+    after = None
+    while page := await retry_store_call(store.export_documents, after, RECORD_PREFIX):
+        for group in filter(has_content, decode_groups(page)):
+            yield group
+        after = page[-1].key
+
+
+def describe_lost_group(holder: str, group: Group) -> str:
+    """Return the problem of a sold `group` whose key or objects `holder` lacks."""
+    referrer = min(key for key, purge_at in group.references.items() if purge_at is None)
+    return f"{holder} lacks an intact copy of group {group.group_id}, which {referrer} needs"
