@@ -82,6 +82,18 @@ class PublicTransform:
             np.divide(rows, _ROW_UNIT, out=residuals[block], casting="same_kind")
         return residuals
 
+    def approximate_residuals(self, features: FloatArray) -> FloatArray:
+        """Return `compute_residuals` with the rounding errors of float32, several times faster."""
+        if not self.has_dropped_columns:
+            return self.compute_residuals(features)
+        scales, basis = (array.astype(np.float32) for array in self._residual_coordinates)
+        limit = _MAX_ROW_OPERAND / _ROW_UNIT
+        rows: FloatArray = np.subtract(features, self.mean, dtype=np.float32)
+        rows *= scales
+        rows.clip(-limit, limit, out=rows)
+        rows -= rows @ basis @ basis.T
+        return rows
+
     def encode_full_width_rows(self, features: FloatArray) -> NDArray[np.float16]:
         """Return `compute_residuals` as a seller stores it beside each table row."""
         residuals = self.compute_residuals(features)

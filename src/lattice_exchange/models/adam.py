@@ -8,7 +8,8 @@ from lattice_exchange.models.compilation import (
     MutableVector,
     Scalar,
     Vector,
-    compile_kernel,
+    compile_exact_kernel,
+    compile_inline,
     pack_floats,
 )
 from lattice_exchange.protocol.arrays import FloatArray
@@ -45,7 +46,19 @@ class Adam:
         update_parameters(*self._state, gradient.astype(float32), 1, step_size, rates)
 
 
-@compile_kernel
+@compile_inline
+def compute_adam_step(
+    slope: Scalar, mean: Scalar, square: Scalar, mean_rate: Scalar, square_rate: Scalar
+) -> tuple[Scalar, Scalar, Scalar]:
+    """Return a parameter's decrease for a step size of 1, and its new moments."""
+    # Without the offset, inactive units would decay to subnormal values, which are slow.
+    value = slope + float32(1e-15)
+    new_mean = mean + mean_rate * (value - mean)
+    new_square = square + square_rate * (value * value - square)
+    return new_mean / (np.sqrt(new_square) + float32(1e-8)), new_mean, new_square
+
+
+@compile_exact_kernel
 def update_parameters(
     parameters: MutableVector,
     means: MutableVector,
@@ -57,12 +70,11 @@ def update_parameters(
     moment_rates: Vector,
 ) -> None:
     """Take one step on the penalized `gradient` over `divisor`, and set `gradient` to zero."""
-    mean_rate, square_rate = moment_rates[0], moment_rates[1]
+    mean_rate, square_rate, scale = moment_rates[0], moment_rates[1], float32(1) / divisor
     for index in range(len(parameters)):
-        value, mean, square = parameters[index], means[index], squares[index]
-        # Without the offset, inactive units would decay to subnormal values, which are slow.
-        slope = (gradient[index] + penalties[index] * value) / divisor + float32(1e-15)
-        mean += mean_rate * (slope - mean)
-        square += square_rate * (slope * slope - square)
-        parameters[index] = value - step_size * mean / (np.sqrt(square) + float32(1e-8))
-        means[index], squares[index], gradient[index] = mean, square, 0
+        slope = (gradient[index] + penalties[index] * parameters[index]) * scale
+        change, means[index], squares[index] = compute_adam_step(
+            slope, means[index], squares[index], mean_rate, square_rate
+        )
+        parameters[index] -= step_size * change
+        gradient[index] = 0

@@ -4,7 +4,7 @@ The inner loops run along a block's rows, at near the processor's peak, and with
 the BLAS makes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated, Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
@@ -24,6 +24,7 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
+from lattice_exchange.models.half_precision import expand_floats
 from lattice_exchange.models.kernels import add_multiple
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.tiles import (
@@ -91,14 +92,21 @@ class FixedPointRows(NamedTuple):
     width: int
 
     @classmethod
-    def from_rows(cls, rows: FloatArray) -> Self:
-        """Quantize finite float32 `rows` of shape (row_count, width)."""
-        starts, limit = range(0, len(rows), BLOCK_ROW_COUNT), np.iinfo(np.int16).max
-        codes, steps = np.empty(rows.shape, np.int16), np.empty(len(rows), float32)
-        for part in (slice(start, start + BLOCK_ROW_COUNT) for start in starts):
-            steps[part] = np.abs(rows[part]).max(axis=1, initial=_MIN_ROW_RANGE) / limit
-            codes[part] = np.rint(rows[part] / steps[part, None])
-        return cls(pack_blocks(codes), steps, rows.shape[1])
+    def from_rows(
+        cls, rows: FloatArray, convert_rows: Callable[[FloatArray], FloatArray] = np.asarray
+    ) -> Self:
+        """Quantize the finite result of `convert_rows`, which gets `rows` in float32 blocks."""
+        width = convert_rows(expand_floats(rows[:0])).shape[1]
+        blocks = _allocate_blocks(len(rows), width, np.dtype(np.int16))
+        steps = np.empty(len(rows), float32)
+        for block, start in zip(blocks, range(0, len(rows), BLOCK_ROW_COUNT), strict=True):
+            part = slice(start, start + BLOCK_ROW_COUNT)
+            values = convert_rows(expand_floats(rows[part]))
+            steps[part] = (
+                np.abs(values).max(axis=1, initial=_MIN_ROW_RANGE) / np.iinfo(np.int16).max
+            )
+            block[:width, : len(values)] = np.rint(values / steps[part, None]).astype(np.int16).T
+        return cls(blocks, steps, width)
 
     def restore_rows(self, indices: IntArray | slice = slice(None)) -> FloatArray:
         """Return the float32 rows at `indices`."""
@@ -116,12 +124,17 @@ class FixedPointRows(NamedTuple):
 def pack_blocks(rows: NDArray[Any]) -> NDArray[Any]:
     """Return `rows` with shape (block_count, padded width, BLOCK_ROW_COUNT). Padding is zero."""
     starts, width = range(0, len(rows), BLOCK_ROW_COUNT), rows.shape[1]
-    float_count = BLOCK_ROW_COUNT * rows.itemsize // np.dtype(float32).itemsize
-    blocks = allocate_aligned(len(starts), width + -width % TILE_SIZE, float_count).view(rows.dtype)
-    blocks[:, width:], blocks[-1:] = 0, 0
+    blocks = _allocate_blocks(len(rows), width, rows.dtype)
     for block, start in zip(blocks, starts, strict=True):
         part = rows[start : start + BLOCK_ROW_COUNT]
         block[:width, : len(part)] = part.T
+    return blocks
+
+
+def _allocate_blocks(row_count: int, width: int, dtype: np.dtype[Any]) -> NDArray[Any]:
+    shape = -(-row_count // BLOCK_ROW_COUNT), width + -width % TILE_SIZE, BLOCK_ROW_COUNT
+    blocks = allocate_aligned(*shape, dtype=dtype.type)
+    blocks[:, width:], blocks[-1:] = 0, 0
     return blocks
 
 

@@ -72,7 +72,9 @@ if numba.config.CPU_FEATURES is None and "+avx512f" in get_host_cpu_features():
 HAS_512_BIT_REGISTERS = "+avx512f" in (numba.config.CPU_FEATURES or "")
 
 
-def compile_kernel(function: FunctionT, *, is_inlined: bool = False) -> FunctionT:
+def compile_kernel(
+    function: FunctionT, *, is_inlined: bool = False, is_exact: bool = False
+) -> FunctionT:
     """Compile `function`, whose parameters have this module's types. It checks no index.
 
     If an annotation lists several types, it is compiled for each.
@@ -82,7 +84,8 @@ def compile_kernel(function: FunctionT, *, is_inlined: bool = False) -> Function
     # Numba's cache only notices changes to the kernel's own file. Its entries have this name.
     dependencies = sorted({Path(__file__).read_bytes(), *_read_dependencies(function)})
     function.__qualname__ += f"_{zlib.crc32(b''.join(dependencies)):08x}"
-    options = {"fastmath": _FAST_MATH_FLAGS, "error_model": "numpy", "forceinline": is_inlined}
+    flags = False if is_exact else _FAST_MATH_FLAGS
+    options = {"fastmath": flags, "error_model": "numpy", "forceinline": is_inlined}
     with suppress(*_CACHE_ERRORS):
         return cast(FunctionT, numba.njit(signatures, cache=True, **options)(function))
     if _FALLBACK_CACHE_VARIABLE not in os.environ:
@@ -115,6 +118,11 @@ def _use_fallback_cache() -> Iterator[None]:
         numba.config.CACHE_DIR = previous_directory
 
 
+def compile_exact_kernel(function: FunctionT) -> FunctionT:
+    """Like `compile_kernel`, but keep the order and the rounding of every float operation."""
+    return compile_kernel(function, is_exact=True)
+
+
 def compile_tile_operation(function: FunctionT) -> FunctionT:
     """Like `compile_kernel`, for a part of a tile kernel. It is inlined however long it is."""
     return compile_kernel(function, is_inlined=True)
@@ -140,7 +148,7 @@ def compile_helper(function: FunctionT) -> FunctionT:
 
 
 def compile_inline(function: FunctionT) -> FunctionT:
-    """Like `compile_helper`, for a `function` that takes a kernel, which could not be cached."""
+    """Like `compile_helper`, with each caller's flags. `function` may also take a kernel."""
     return cast(FunctionT, numba.njit(inline="always")(function))
 
 
@@ -167,12 +175,19 @@ def pack_floats(values: NDArray[Any]) -> FloatArray:
     return np.ascontiguousarray(values, np.float32)
 
 
-def allocate_aligned(*shape: int) -> FloatArray:
-    """Return an uninitialized float32 array in which no vector load straddles a cache line."""
+def allocate_aligned(*shape: int, dtype: type = np.float32) -> NDArray[Any]:
+    """Return an uninitialized array in which no vector load straddles a cache line."""
     size = math.prod(shape)
-    memory = np.empty(size + CACHE_LINE_BYTES, np.float32)
+    memory: NDArray[Any] = np.empty(size + CACHE_LINE_BYTES, dtype)
     start = -memory.ctypes.data % CACHE_LINE_BYTES // memory.itemsize
     return memory[start : start + size].reshape(shape)
+
+
+def allocate_zeros(dtype: type, *shape: int) -> NDArray[Any]:
+    """Return zeros from `allocate_aligned`."""
+    array = allocate_aligned(*shape, dtype=dtype)
+    array.fill(0)
+    return array
 
 
 def copy_aligned(values: NDArray[Any]) -> FloatArray:

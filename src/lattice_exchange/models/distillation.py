@@ -13,7 +13,8 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
-from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.evaluation import evaluate_network
+from lattice_exchange.models.mlp import BATCH_SIZE, refine_on_batches, train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
     Layer,
@@ -27,6 +28,8 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 _STEP_COUNT = 3_000
 _CONTINUATION_STEP_COUNT, _CONTINUATION_RATE_FACTOR = 750, 0.5
+# A student that disagrees on a smaller share of the rows is limited by its 8-bit products.
+_MAX_PRECISE_SHARE, _REFINEMENT_STEP_COUNT, _REFINEMENT_RATE_FACTOR = 0.025, 400, 0.2
 _LEARNING_RATE_AT_UNIT_WIDTH = 0.16
 # Adam moves every output weight by the learning rate, so a wider student needs a lower one.
 _MAX_FULL_RATE_HIDDEN_UNITS, _MIN_RATE_FACTOR = 128, 0.25
@@ -117,6 +120,17 @@ class Distiller:
             learning_rate=learning_rate * (1 if earlier is None else _CONTINUATION_RATE_FACTOR),
             weight_decay=0.0,  # Decay would align the student's units with the teacher's.
         )
+        predictions, targets_of_sample = self._predict_synthetic_rows(parameters, architecture)
+        is_precise = np.mean(predictions != targets_of_sample.argmax(axis=0)) < _MAX_PRECISE_SHARE
+        if is_precise:
+            parameters = refine_on_batches(
+                parameters,
+                architecture,
+                inputs,
+                targets,
+                batches=batches[-_REFINEMENT_STEP_COUNT:],
+                learning_rate=_REFINEMENT_RATE_FACTOR * learning_rate,
+            )
         if self._private_units is not None:
             parameters = separate_units(
                 parameters,
@@ -126,6 +140,7 @@ class Distiller:
                 private_units=self._private_units,
                 batches=batches,
                 learning_rate=learning_rate,
+                is_precise=bool(is_precise),
             )
         self._students[hidden_units] = parameters
         (weights, biases), output_layer = split_layers(parameters, architecture)
@@ -138,13 +153,21 @@ class Distiller:
         The labels follow the teacher's probabilities. The rows are synthetic, because a student
         agrees more closely on the real ones. Under `is_balanced`, it is balanced accuracy.
         """
-        inputs, targets = self._inputs[-_LOSS_ROW_COUNT:], self._targets[:, -_LOSS_ROW_COUNT:]
-        architecture = Architecture(inputs.shape[1], hidden_units, len(targets))
-        layers = split_layers(self._students[hidden_units], architecture)
-        predictions, labels = apply_layers(layers, inputs).argmax(axis=0), targets.argmax(axis=0)
-        losses = targets.max(axis=0) - targets[predictions, np.arange(len(inputs))]
+        architecture = Architecture(self._inputs.shape[1], hidden_units, len(self._targets))
+        predictions, targets = self._predict_synthetic_rows(
+            self._students[hidden_units], architecture
+        )
+        labels = targets.argmax(axis=0)
+        losses = targets.max(axis=0) - targets[predictions, np.arange(len(labels))]
         weights = _compute_balancing_weights(labels, len(targets)) if self._is_balanced else None
         return 100 * float(np.average(losses, weights=weights))
+
+    def _predict_synthetic_rows(
+        self, parameters: FloatArray, architecture: Architecture
+    ) -> tuple[IntArray, FloatArray]:
+        """Return a student's classes and the teacher's probabilities, for a sample of the rows."""
+        logits = evaluate_network(architecture, parameters, self._inputs[-_LOSS_ROW_COUNT:])
+        return logits.argmax(axis=0), self._targets[:, -_LOSS_ROW_COUNT:]
 
 
 def _evaluate_teacher(layers: Sequence[Layer], rows: FloatArray) -> FloatArray:

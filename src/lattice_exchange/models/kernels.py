@@ -14,26 +14,33 @@ from lattice_exchange.models.compilation import (
     Scalar,
     Vector,
     compile_helper,
+    compile_inline,
     compile_kernel,
     pack_floats,
 )
 from lattice_exchange.models.network import MIN_SHIFTED_LOGIT
 from lattice_exchange.protocol.arrays import FloatArray
 
-_LOG_2 = float32(np.log(2))
+_LOG_2, _INVERSE_LOG_2 = float32(np.log(2)), float32(1 / np.log(2))
 _MANTISSA_BITS, _EXPONENT_BIAS = 23, 127
 _ROOT_HALF_BITS = int(float32(np.sqrt(0.5)).view(np.int32))
 
 
-@compile_kernel
-def compute_exp(value: Scalar) -> Scalar:
+@compile_inline
+def approximate_exp(value: Scalar) -> Scalar:
     """Return `exp(value)` for `value` in [-87, 87]. A call to the C library would not vectorize."""
-    exponent = np.floor(value / _LOG_2 + float32(0.5))
+    exponent = np.floor(value * _INVERSE_LOG_2 + float32(0.5))
     remainder, series = value - exponent * _LOG_2, float32(1 / 720)
     for coefficient in (1 / 120, 1 / 24, 1 / 6, 1 / 2, 1.0, 1.0):
         series = series * remainder + float32(coefficient)
     bits = np.int32((np.int32(exponent) + _EXPONENT_BIAS) << _MANTISSA_BITS)
     return series * bits.view(float32)
+
+
+@compile_kernel
+def compute_exp(value: Scalar) -> Scalar:
+    """Return `approximate_exp(value)`, with fused operations."""
+    return approximate_exp(value)
 
 
 @compile_kernel

@@ -2,21 +2,31 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from scipy.optimize import minimize
+from scipy.special import xlogy
 
 from lattice_exchange.models.compilation import (
     Indices,
     Matrix,
+    MutableMatrix,
     Vector,
-    allocate_buffer,
+    allocate_zeros,
     compile_kernel,
     copy_aligned,
     pack_floats,
 )
-from lattice_exchange.models.kernels import add_combinations, add_inner_products, normalize_logits
+from lattice_exchange.models.half_precision import iterate_blocks
+from lattice_exchange.models.integer_loss import IntegerLoss
+from lattice_exchange.models.kernels import (
+    add_combinations,
+    add_inner_products,
+    compute_probabilities,
+    normalize_logits,
+)
 from lattice_exchange.models.principal_axes import PrincipalAxes
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -48,6 +58,14 @@ _MIN_LOGIT_DEVIATION = 1e-3
 _MIN_EARLY_STOP_EXCESS = 0.01
 # From here on it stops after one iteration, whose direction does not depend on the penalty.
 _MAX_FOLLOWED_EXCESS = 100.0
+# From these sizes on, `IntegerLoss` is faster. Its noise may be this share of an axis's variance.
+_MIN_INTEGER_CLASS_COUNT, _MIN_INTEGER_PRODUCT_COUNT, _MAX_NOISE_SHARE = 6, 2**24, 0.05
+# An exact fit continues in float32 from here, and with precise axes after this many iterations.
+_INTEGER_LOSS_TOLERANCE, _MAX_ROUGH_ITERATION_COUNT = 1e-4, 80
+# Wide rows have far more curvature along the gradient than the Kronecker factors predict.
+_FIRST_ROUGH_STEP_SIZE = 0.4
+# If the biases alone come within this factor of `_compute_min_loss`, the rows are separable.
+_MAX_SEPARABLE_LOSS_RATIO = 6.0
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -74,19 +92,29 @@ def _evaluate_weights(
         raise ValueError(f"shape mismatch: {features.shape=}, {labels.shape=}, {weights.shape=}")
     if not 0 <= labels.min() <= labels.max() < len(weights):
         raise ValueError(f"labels must be in [0, {len(weights)})")
-    arrays = map(pack_floats, (weights[:, -1], features, row_weights))
-    loss, gradient, bias_gradient, probabilities = _sum_losses(
-        labels.astype(np.int64), copy_aligned(weights[:, :-1]), *arrays
+    labels, row_weights = labels.astype(np.int64), pack_floats(row_weights)
+    layer = copy_aligned(weights[:, :-1]), pack_floats(weights[:, -1])
+    gradient = allocate_zeros(np.float32, *layer[0].shape)
+    is_half = features.dtype == np.float16
+    blocks = iterate_blocks(features) if is_half else [(slice(None), pack_floats(features))]
+    losses, bias_gradients, probabilities = zip(
+        *(_sum_losses(labels[x], *layer, block, row_weights[x], gradient) for x, block in blocks),
+        strict=True,
     )
-    return loss, np.column_stack([gradient, bias_gradient]), probabilities
+    gradient = np.column_stack([gradient, sum(bias_gradients)])
+    return sum(losses), gradient, np.hstack(probabilities) if is_half else probabilities[0]
 
 
 @compile_kernel
 def _sum_losses(
-    labels: Indices, weights: Matrix, biases: Vector, features: Matrix, row_weights: Vector
-) -> tuple[float, FloatArray, FloatArray, FloatArray]:
-    loss, gradient = 0.0, allocate_buffer(len(weights), weights.shape[1])
-    probabilities = np.empty((len(biases), len(features)), np.float32)
+    labels: Indices,
+    weights: Matrix,
+    biases: Vector,
+    features: Matrix,
+    row_weights: Vector,
+    gradient: MutableMatrix,
+) -> tuple[float, FloatArray, FloatArray]:
+    loss, probabilities = 0.0, np.empty((len(biases), len(features)), np.float32)
     bias_gradient = np.zeros(len(biases), np.float32)
     block_row_count = _MIN_BLOCK_ROW_COUNT * (
         1 + _BLOCK_VALUE_COUNT // (_MIN_BLOCK_ROW_COUNT * features.shape[1])
@@ -112,7 +140,7 @@ def _sum_losses(
                 total += errors[label, row]
             bias_gradient[label] += total
         add_combinations(errors, block, gradient)
-    return loss, gradient, bias_gradient, probabilities
+    return loss, bias_gradient, probabilities
 
 
 def get_effective_penalty(l2_penalty: float, class_count: int) -> float:
@@ -132,18 +160,61 @@ def train_logistic(
     return LogisticTrainer(features, labels, class_count).fit_weights(l2_penalty, row_weights)
 
 
+_History = deque[tuple[FloatArray, FloatArray]]
+
+
 class _Fit(NamedTuple):
     weights: FloatArray
     has_converged: bool
     loss: float
 
 
-class LogisticTrainer:
-    """Minimizes the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
+class _Objective:
+    """The penalized loss, in float32 or by `integer_loss`. It remembers its last evaluation."""
 
-    Attributes:
-        axes: All fits share them. Those of a similar table also work, but more slowly.
-    """
+    def __init__(
+        self,
+        table: tuple[FloatArray, IntArray],
+        penalty: float,
+        row_weights: FloatArray | None,
+        integer_loss: IntegerLoss | None = None,
+    ) -> None:
+        self._table, self.penalty, self._integer_loss = table, penalty, integer_loss
+        self._row_weights = pack_floats(
+            np.ones(len(table[1])) if row_weights is None else row_weights
+        )
+        if integer_loss is not None:
+            integer_loss.reset_state()
+            self._row_weights = self._row_weights[integer_loss.order]
+
+    def evaluate_weights(self, weights: FloatArray) -> tuple[FloatArray, float, FloatArray]:
+        """Return `weights` after any rounding, their objective and its gradient."""
+        if self._integer_loss is None:
+            loss, gradient, self._probabilities = _evaluate_weights(
+                weights, *self._table, self._row_weights
+            )
+        else:
+            weights, loss, gradient = self._integer_loss.evaluate_weights(
+                weights, self._row_weights
+            )
+        self._biases = weights[:, -1:]
+        gradient[:, :-1] += self.penalty * weights[:, :-1]
+        loss += self.penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float))
+        return weights, loss, gradient
+
+    def sum_probability_products(self) -> FloatArray:
+        """Return the weighted sum of the outer products of the last probabilities."""
+        if self._integer_loss is None:
+            return np.asarray((self._probabilities * self._row_weights) @ self._probabilities.T)
+        products = np.zeros((len(self._biases),) * 2, np.float32)
+        for rows, logits in self._integer_loss.iterate_logits():
+            probabilities = compute_probabilities(logits + self._biases)[0]
+            add_inner_products(probabilities * self._row_weights[rows], probabilities, products)
+        return products
+
+
+class LogisticTrainer:
+    """Minimizes the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
 
     def __init__(
         self,
@@ -152,8 +223,14 @@ class LogisticTrainer:
         class_count: int,
         axes: PrincipalAxes | None = None,
     ) -> None:
-        self._features, self._labels, self._class_count = pack_floats(features), labels, class_count
-        self.axes = axes or PrincipalAxes.from_rows(self._features)
+        self._features = features if features.dtype == np.float16 else pack_floats(features)
+        self._labels, self._class_count = labels, class_count
+        self._given_axes = axes
+
+    @cached_property
+    def axes(self) -> PrincipalAxes:
+        """All fits share them. Those of a similar table also work, but more slowly."""
+        return self._given_axes or PrincipalAxes.estimate_roughly(self._features)
 
     def fit_weights(
         self,
@@ -181,13 +258,15 @@ class LogisticTrainer:
                     return fit.weights * np.float32(max(followed_excess, 1))
             penalty /= max(excess, 1)
         min_loss = self._compute_min_loss(penalty)
-        fit = self._fit_whitened(penalty, row_weights, None, _LOSS_TOLERANCE, min_loss)
+        fit = _Fit(self._fit_biases(row_weights), has_converged=False, loss=0.0)
+        if self._compute_prior_loss(row_weights) > _MAX_SEPARABLE_LOSS_RATIO * min_loss:
+            fit = self._fit_exactly(penalty, row_weights, fit.weights, min_loss)
         if fit.has_converged and fit.loss >= min_loss:
             return fit.weights
         if (unwhitened := self._fit_unwhitened(penalty, row_weights)).has_converged:
             return unwhitened.weights
         if fit.loss < min_loss:
-            fit = self._fit_whitened(penalty, row_weights, fit.weights, _LOSS_TOLERANCE)
+            fit = self._fit_exactly(penalty, row_weights, fit.weights)
         if must_converge and not fit.has_converged:
             raise LatticeError(
                 ErrorCode.NUMERICAL_FAILURE,
@@ -205,7 +284,56 @@ class LogisticTrainer:
     ) -> FloatArray:
         """Return weights whose objective is within about `loss_tolerance` a row of its minimum."""
         penalty = get_effective_penalty(l2_penalty, self._class_count)
-        return self._fit_whitened(penalty, row_weights, initial_weights, loss_tolerance).weights
+        objective = self._build_objective(penalty, row_weights, self._integer_loss)
+        weights = self._fit_biases(row_weights) if initial_weights is None else initial_weights
+        return self._fit_whitened(objective, self.axes, weights, loss_tolerance).weights
+
+    @cached_property
+    def _integer_loss(self) -> IntegerLoss | None:
+        if (
+            not self.axes.is_rough
+            or self._class_count < _MIN_INTEGER_CLASS_COUNT
+            or self._features.size * self._class_count < _MIN_INTEGER_PRODUCT_COUNT
+        ):
+            return None
+        loss = IntegerLoss(self._features, self._labels, self._class_count)
+        return loss if loss.noise_variance < _MAX_NOISE_SHARE * self.axes.variances[-2] else None
+
+    def _build_objective(
+        self,
+        penalty: float,
+        row_weights: FloatArray | None,
+        integer_loss: IntegerLoss | None = None,
+    ) -> _Objective:
+        return _Objective((self._features, self._labels), penalty, row_weights, integer_loss)
+
+    def _fit_exactly(
+        self,
+        penalty: float,
+        row_weights: FloatArray | None,
+        weights: FloatArray,
+        min_loss: float = 0.0,
+    ) -> _Fit:
+        """Reach `_LOSS_TOLERANCE` on the float32 rows, or an objective below `min_loss`."""
+        history = _History(maxlen=_HISTORY_LENGTH)
+        if self._integer_loss is not None:
+            objective = self._build_objective(penalty, row_weights, self._integer_loss)
+            fit = self._fit_whitened(
+                objective, self.axes, weights, _INTEGER_LOSS_TOLERANCE, min_loss, history
+            )
+            if fit.loss < min_loss:
+                return fit._replace(has_converged=False)
+            weights = fit.weights
+        objective = self._build_objective(penalty, row_weights)
+        fit = self._fit_whitened(objective, self.axes, weights, _LOSS_TOLERANCE, min_loss, history)
+        if fit.has_converged or fit.loss < min_loss or not self.axes.is_rough:
+            return fit
+        axes = PrincipalAxes.from_rows(self._features)
+        return self._fit_whitened(objective, axes, fit.weights, _LOSS_TOLERANCE, min_loss)
+
+    def _compute_prior_loss(self, row_weights: FloatArray | None) -> float:
+        masses = np.bincount(self._labels, row_weights)
+        return -float(xlogy(masses, masses / masses.sum()).sum())
 
     def _has_class_prior(self, row_weights: FloatArray | None) -> bool:
         """Return whether the classes' masses differ enough to exceed scikit-learn's tolerance."""
@@ -234,16 +362,6 @@ class LogisticTrainer:
         deviation = float(np.sqrt(np.mean(coordinates**2 @ self.axes.variances[:-1])))
         return max(deviation / _MIN_LOGIT_DEVIATION, 1.0)
 
-    def _compute_objective(
-        self, weights: FloatArray, penalty: float, row_weights: FloatArray | None
-    ) -> tuple[float, FloatArray, FloatArray]:
-        loss, gradient, probabilities = _evaluate_weights(
-            weights, self._features, self._labels, row_weights
-        )
-        gradient[:, :-1] += penalty * weights[:, :-1]
-        loss += penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float))
-        return loss, gradient, probabilities
-
     def _fit_unwhitened(
         self, penalty: float, row_weights: FloatArray | None, *, is_quadratic: bool = False
     ) -> _Fit:
@@ -260,6 +378,8 @@ class LogisticTrainer:
         outputs = np.array([[-0.5], [0.5]]) if self._class_count == 2 else np.eye(self._class_count)
 
         initial_gradient: FloatArray | None = None
+        # `IntegerLoss` would take another path, and change 3% of the predictions.
+        objective = self._build_objective(penalty, row_weights)
 
         def build_weights(parameters: FloatArray) -> FloatArray:
             weights: FloatArray = outputs @ parameters.reshape(-1, width + 1)
@@ -268,7 +388,7 @@ class LogisticTrainer:
         def compute_objective(parameters: FloatArray) -> tuple[float, FloatArray]:
             nonlocal initial_gradient
             weights = build_weights(parameters)
-            loss, gradient, _ = self._compute_objective(weights, penalty, row_weights)
+            _, loss, gradient = objective.evaluate_weights(weights)
             if is_quadratic:
                 initial_gradient = gradient if initial_gradient is None else initial_gradient
                 loss = float(np.vdot(weights, initial_gradient + gradient)) / 2
@@ -293,32 +413,33 @@ class LogisticTrainer:
 
     def _fit_whitened(
         self,
-        penalty: float,
-        row_weights: FloatArray | None,
-        initial_weights: FloatArray | None,
+        objective: _Objective,
+        axes: PrincipalAxes,
+        weights: FloatArray,
         loss_tolerance: float,
         min_loss: float = 0.0,
+        history: _History | None = None,
     ) -> _Fit:
         """Run L-BFGS from a Kronecker-factored Hessian, to the tolerance or below `min_loss`."""
-        weights = self._fit_biases(row_weights) if initial_weights is None else initial_weights
-        loss, gradient, probabilities = self._compute_objective(weights, penalty, row_weights)
-        gradient, has_converged = self.axes.convert_gradient(gradient), False
-        history: deque[tuple[FloatArray, FloatArray]] = deque(maxlen=_HISTORY_LENGTH)
-        for iteration in range(_MAX_ITERATION_COUNT):
+        weights, loss, gradient = objective.evaluate_weights(weights)
+        gradient, has_converged = axes.convert_gradient(gradient), False
+        history = _History(maxlen=_HISTORY_LENGTH) if history is None else history
+        for iteration in range(
+            _MAX_ROUGH_ITERATION_COUNT if axes.is_rough else _MAX_ITERATION_COUNT
+        ):
             if iteration.bit_count() <= 1:
-                hessian = _Hessian.from_probabilities(
-                    probabilities, row_weights, self.axes, penalty
-                )
+                products = objective.sum_probability_products().astype(float)
+                hessian = _Hessian.from_products(products, axes, objective.penalty)
             step = _compute_step(gradient, history, hessian.solve_system)
-            change, slope = self.axes.build_weights(step), float(np.vdot(step, gradient))
+            change, slope = axes.build_weights(step), float(np.vdot(step, gradient))
             has_converged = -slope / 2 <= loss_tolerance * len(self._labels)
             if has_converged and iteration:
                 weights = weights + change
                 break
-            size = 1.0
+            size = _FIRST_ROUGH_STEP_SIZE if axes.is_rough and not history else 1.0
             for _ in range(_MAX_BACKTRACK_COUNT):
-                new_loss, new_gradient, probabilities = self._compute_objective(
-                    weights + size * change, penalty, row_weights
+                new_weights, new_loss, new_gradient = objective.evaluate_weights(
+                    weights + size * change
                 )
                 if has_converged or new_loss <= loss + _SUFFICIENT_DECREASE * size * slope:
                     break
@@ -326,10 +447,10 @@ class LogisticTrainer:
                 size *= min(0.5, max(0.1, size * slope / (2 * (loss + size * slope - new_loss))))
             else:
                 break
-            new_gradient = self.axes.convert_gradient(new_gradient)
+            new_gradient = axes.convert_gradient(new_gradient)
             if np.vdot(step, new_gradient - gradient) > 0:
                 history.append((size * step, new_gradient - gradient))
-            weights, loss, gradient = weights + size * change, new_loss, new_gradient
+            weights, loss, gradient = new_weights, new_loss, new_gradient
             if loss < min_loss:
                 break
         return _Fit(weights, has_converged, loss)
@@ -354,15 +475,7 @@ class _Hessian(NamedTuple):
     eigenvalues: FloatArray
 
     @classmethod
-    def from_probabilities(
-        cls,
-        probabilities: FloatArray,
-        row_weights: FloatArray | None,
-        axes: PrincipalAxes,
-        penalty: float,
-    ) -> "_Hessian":
-        weighted = probabilities if row_weights is None else probabilities * row_weights
-        products = (weighted @ probabilities.T).astype(float)
+    def from_products(cls, products: FloatArray, axes: PrincipalAxes, penalty: float) -> "_Hessian":
         # Subtracting a constant makes the shift's eigenvalue the only negative one.
         values, vectors = np.linalg.eigh(np.diag(products.sum(axis=1)) - products - 1)
         curvatures = pack_floats(np.maximum(values[1:], _MIN_CLASS_CURVATURE))

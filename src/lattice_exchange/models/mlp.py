@@ -4,13 +4,17 @@ import math
 
 import numpy as np
 
-from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, MomentDecays
-from lattice_exchange.models.mlp_kernels import PackedMlp
+from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, Adam, MomentDecays
+from lattice_exchange.models.mlp_training import Targets, run_adam
 from lattice_exchange.models.network import (
     Architecture,
     apply_layers,
+    compute_activations,
+    compute_softmax,
     initialize_parameters,
+    propagate_errors,
     split_layers,
+    sum_layer_gradients,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
@@ -47,33 +51,30 @@ def train_mlp(
     Args:
         features: Shape (row_count, dimension), float32.
         row_weights: Sample weights. As in scikit-learn, each batch is divided by its own weight.
-        samples_rows: See `row_sampling`. It saves 12% at 768 features, and little on narrow rows.
+        samples_rows: See `run_adam`. It saves little on narrow rows.
             It was compared with exact training on buyers' and drawn tables (journal/task-cost.md).
         epoch_count: Replaces `count_epochs`.
     """
     row_count = len(features)
     parameters = initialize_parameters(architecture, rng)
-    penalties = np.zeros_like(parameters)
-    for weights, _ in split_layers(penalties, architecture):
-        weights[:] = l2_penalty * min(BATCH_SIZE, row_count) / row_count
-    masses = np.eye(architecture.class_count, dtype=np.float32)[labels]
+    targets = Targets.from_labels(labels, row_weights)
     epochs = np.arange(epoch_count or count_epochs(row_count))
-    batch_sizes = np.diff(np.arange(0, row_count, BATCH_SIZE), append=row_count)
+    starts = range(0, row_count, BATCH_SIZE)
     learning_rates = np.where(epochs < len(epochs) - len(epochs) // 4, *LEARNING_RATES)
 
     def run_epochs(initial_parameters: FloatArray, rates: FloatArray) -> FloatArray:
-        network = PackedMlp(initial_parameters, architecture)
-        network.run_adam(
+        orders = [rng.permutation(row_count) for _ in rates]
+        return run_adam(
+            initial_parameters,
+            architecture,
             features,
-            masses if row_weights is None else masses * row_weights[:, None],
-            row_indices=np.concatenate([rng.permutation(row_count) for _ in rates]),
-            batch_sizes=np.tile(batch_sizes, len(rates)),
-            learning_rates=np.repeat(rates, len(batch_sizes)),
-            penalties=penalties,
+            targets,
+            batches=[order[start : start + BATCH_SIZE] for order in orders for start in starts],
+            learning_rates=np.repeat(rates, len(starts)),
+            weight_penalty=l2_penalty * min(BATCH_SIZE, row_count) / row_count,
             moment_decays=DEFAULT_MOMENT_DECAYS,
             samples_rows=samples_rows,
         )
-        return network.unpack_parameters()
 
     trained = run_epochs(parameters, learning_rates)
     sample = features[:: row_count // _SAMPLE_ROW_COUNT + 1]
@@ -117,29 +118,56 @@ def train_on_batches(
     initial_parameters: FloatArray,
     architecture: Architecture,
     inputs: FloatArray,
-    targets: FloatArray,
+    targets: FloatArray | Targets,
     *,
     batches: IntArray,
     learning_rate: float,
-    weight_decay: float,
+    weight_decay: float = 0.0,
     moment_decays: MomentDecays = SHORT_MOMENT_DECAYS,
 ) -> FloatArray:
     """Train an MLP by Adam under `compute_short_schedule`.
 
     Args:
-        targets: The loss weight of each (class, row). A batch is divided by its total weight.
+        targets: Or the loss weight of each (class, row). A batch is divided by its total weight.
         batches: Row indices of shape (step_count, batch_size).
     """
-    step_count, batch_size = batches.shape
-    batch_weight = float(targets.sum(axis=0).take(batches).sum()) / step_count
-    network = PackedMlp(initial_parameters, architecture)
-    network.run_adam(
+    targets = targets if isinstance(targets, Targets) else Targets.from_masses(targets)
+    batch_weight = float(targets.masses.sum(axis=1).take(batches).sum()) / len(batches)
+    return run_adam(
+        initial_parameters,
+        architecture,
         inputs,
-        targets.T,
-        row_indices=batches.ravel(),
-        batch_sizes=np.full(step_count, batch_size),
-        learning_rates=learning_rate * compute_short_schedule(step_count),
-        penalties=np.full(architecture.parameter_count, weight_decay * batch_weight, np.float32),
+        targets,
+        batches=list(np.ascontiguousarray(batches)),
+        learning_rates=learning_rate * compute_short_schedule(len(batches)),
+        weight_penalty=weight_decay * batch_weight,
+        bias_penalty=weight_decay * batch_weight,
         moment_decays=moment_decays,
     )
-    return network.unpack_parameters()
+
+
+def refine_on_batches(
+    initial_parameters: FloatArray,
+    architecture: Architecture,
+    inputs: FloatArray,
+    targets: FloatArray,
+    *,
+    batches: IntArray,
+    learning_rate: float,
+) -> FloatArray:
+    """Like `train_on_batches` without decay, but in float32, which is several times slower.
+
+    The 8-bit products cannot bring a student's logits within about 2% of a teacher's.
+    """
+    parameters = initial_parameters.astype(np.float32)
+    layers = split_layers(parameters, architecture)
+    optimizer = Adam(parameters, 0 * parameters, second_moment_decay=SHORT_MOMENT_DECAYS[1])
+    for batch, factor in zip(batches, compute_short_schedule(len(batches)), strict=True):
+        activations, masses = compute_activations(layers, inputs[batch]), targets[:, batch]
+        errors = (
+            compute_softmax(apply_layers(layers[1:], activations[1])) * masses.sum(axis=0) - masses
+        )
+        deltas = propagate_errors(layers, activations, errors.T / masses.sum())
+        gradient = sum_layer_gradients(architecture, activations, deltas)
+        optimizer.apply_gradient(gradient, factor * learning_rate)
+    return parameters

@@ -1,314 +1,283 @@
-"""The compiled forward pass and Adam loop of an MLP.
+"""The compiled parts of an MLP's training step, between its 8-bit products (see `mlp_training`).
 
-Rows pass through in chunks of `PANEL_WIDTH`, and hidden units in groups of `PANEL_WIDTH`, so every
-operand is a panel (see `panels`). The packed parameters have one panel for each group. Its rows are
-the input weights, the biases and the transposed output weights. The output biases come last.
-A chunk of inputs has one panel for every `PANEL_WIDTH` columns.
+Every sum is of integers or has a fixed order, so the results do not depend on the vector width.
+Unit counts are multiples of 64, and class and row capacities are multiples of `TILE_SIZE`.
 """
 
-from typing import NamedTuple
+from typing import Annotated, Any, TypeAlias
 
 import numpy as np
-from numpy import float32, uint64
+from numpy import float32, int32, uint64
+from numpy.typing import NDArray
 
-from lattice_exchange.models.adam import MomentDecays, compute_bias_corrections, update_parameters
+from lattice_exchange.models.adam import compute_adam_step
 from lattice_exchange.models.compilation import (
-    Index,
     Indices,
     Matrix,
     MutableMatrix,
     MutableVector,
     Scalar,
     Vector,
-    allocate_aligned,
-    allocate_buffer,
-    compile_helper,
-    compile_kernel,
-    pack_floats,
+    build_array_type,
+    compile_exact_kernel,
+    compile_inline,
 )
-from lattice_exchange.models.kernels import compute_exp, find_maxima
-from lattice_exchange.models.network import MIN_SHIFTED_LOGIT, Architecture, split_layers
-from lattice_exchange.models.panels import (
-    PANEL_SIZE,
-    PANEL_WIDTH,
-    add_panel_inner_products,
-    add_panel_product,
+from lattice_exchange.models.integer_products import (
+    MAX_CODE,
+    MAX_OFFSET_CODE,
+    MIN_RANGE,
+    ZERO_POINT,
+    LeftCodes,
+    RightCodes,
+    Sums,
+    compute_step,
+    get_magnitude_bits,
+    round_to_code,
 )
-from lattice_exchange.models.row_sampling import sample_rows
-from lattice_exchange.models.tiles import NO_FLOOR, TILE_SIZE, load_tile
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.models.kernels import approximate_exp
+from lattice_exchange.models.network import MIN_SHIFTED_LOGIT
+from lattice_exchange.models.tiles import NO_FLOOR, TILE_SIZE, add_matrix_product
+from lattice_exchange.protocol.arrays import FloatArray
 
-# A unit that only pads a group is never active, so it gets no gradient.
-_PADDING_BIAS = -1e9
+# The backward product is bound for these multiples of rows.
+ROW_MULTIPLE = 16
+# The rows of `unit_scales`: the value of a weight's code; the sum of a unit's codes; its largest
+# weight; the value of a delta's code; and what the inputs' zero codes add to the backward product.
+WEIGHT_STEP, CODE_SUM, MAX_WEIGHT, DELTA_STEP, DELTA_OFFSET, UNIT_SCALE_COUNT = range(6)
 
-
-class PackedMlp:
-    """A copy of an MLP's parameters in the kernels' layout."""
-
-    def __init__(self, parameters: FloatArray, architecture: Architecture) -> None:
-        self._architecture = architecture
-        self._input_width = _round_up(architecture.dimension, TILE_SIZE)
-        self._output_width = _round_up(architecture.class_count, TILE_SIZE)
-        self._group_count = _round_up(architecture.hidden_units, PANEL_WIDTH) // PANEL_WIDTH
-        self._values = self._pack_parameters(parameters, _PADDING_BIAS)
-
-    def compute_logits(self, inputs: FloatArray) -> FloatArray:
-        """Return float32 logits of shape (class_count, row_count)."""
-        self._check_shape(inputs, (len(inputs), self._architecture.dimension))
-        logits = np.empty((self._architecture.class_count, len(inputs)), np.float32)
-        _compute_logits(self._values, pack_floats(inputs), logits, self._get_sizes())
-        return logits
-
-    def run_adam(
-        self,
-        inputs: FloatArray,
-        masses: FloatArray,
-        *,
-        row_indices: IntArray,
-        batch_sizes: IntArray,
-        learning_rates: FloatArray,
-        penalties: FloatArray,
-        moment_decays: MomentDecays,
-        samples_rows: bool = False,
-    ) -> None:
-        """Take one step of Adam for each of `batch_sizes`.
-
-        A step's gradient is that of the batch's summed cross-entropy, plus `penalties` times the
-        parameters, over the batch's total mass.
-
-        Args:
-            masses: The loss weight of each (row, class).
-            row_indices: The concatenated batches.
-            samples_rows: Whether the backward pass applies `sample_rows`.
-        """
-        self._check_shape(inputs, (len(inputs), self._architecture.dimension))
-        self._check_shape(masses, (len(inputs), self._architecture.class_count))
-        self._check_shape(row_indices, (batch_sizes.sum(),))
-        if not 0 <= row_indices.min() <= row_indices.max() < len(inputs):
-            raise ValueError(f"row_indices must be in [0, {len(inputs)})")
-        corrections = compute_bias_corrections(1 + np.arange(len(batch_sizes)), moment_decays)
-        _run_adam(
-            self._values,
-            self._pack_parameters(penalties, 0),
-            pack_floats(inputs),
-            pack_floats(masses),
-            row_indices,
-            batch_sizes,
-            pack_floats(learning_rates * corrections),
-            pack_floats(1 - np.array(moment_decays)),
-            int(samples_rows),
-            self._get_sizes(),
-        )
-
-    def unpack_parameters(self) -> FloatArray:
-        """Return the flat parameter vector, which `split_layers` reads."""
-        architecture, width = self._architecture, self._input_width
-        units = np.hstack(list(self._get_panels(self._values)))[:, : architecture.hidden_units]
-        output_weights = units[width + 1 :][: architecture.class_count].T
-        output_biases = self._values[-self._output_width :][: architecture.class_count]
-        parts = units[: architecture.dimension], units[width], output_weights, output_biases
-        return np.concatenate(parts, axis=None)
-
-    def _get_sizes(self) -> IntArray:
-        return np.array([self._input_width, self._group_count, self._output_width])
-
-    def _get_panels(self, values: FloatArray) -> FloatArray:
-        return values[: -self._output_width].reshape(self._group_count, -1, PANEL_WIDTH)
-
-    def _pack_parameters(self, parameters: FloatArray, padding_bias: float) -> FloatArray:
-        (weights, biases), (output_weights, output_biases) = split_layers(
-            parameters, self._architecture
-        )
-        width, unit_count, class_count = self._input_width, len(biases), len(output_biases)
-        units = np.zeros((width + 1 + self._output_width, self._group_count * PANEL_WIDTH), float32)
-        units[: len(weights), :unit_count] = weights
-        units[width, :unit_count], units[width, unit_count:] = biases, padding_bias
-        units[width + 1 :][:class_count, :unit_count] = output_weights.T
-        values = allocate_aligned(units.size + self._output_width)
-        values[units.size :] = 0
-        self._get_panels(values)[:] = units.reshape(len(units), -1, PANEL_WIDTH).swapaxes(0, 1)
-        values[units.size :][:class_count] = output_biases
-        return values
-
-    def _check_shape(self, array: FloatArray | IntArray, expected_shape: tuple[int, ...]) -> None:
-        if array.shape != expected_shape:
-            raise ValueError(f"{self._architecture} needs {expected_shape=}, got {array.shape}")
+_Layer: TypeAlias = Annotated[FloatArray, build_array_type(float32, 3, is_mutable=True)]
 
 
-def _round_up(count: int, multiple: int) -> int:
-    return count + -count % multiple
-
-
-class _Chunk(NamedTuple):
-    """The buffers for `PANEL_WIDTH` rows. `outputs` has a row for each class."""
-
-    input_width: int
-    inputs: FloatArray
-    activations: FloatArray
-    outputs: FloatArray
-    deltas: FloatArray
-
-
-@compile_helper
-def _allocate_chunk(sizes: IntArray) -> _Chunk:
-    input_width, group_count, output_width = sizes[0], sizes[1], sizes[2]
-    return _Chunk(
-        input_width,
-        allocate_buffer(-(-input_width // PANEL_WIDTH), PANEL_SIZE),
-        allocate_buffer(group_count, PANEL_SIZE),
-        allocate_buffer(1, output_width * PANEL_WIDTH)[0],
-        allocate_buffer(1, PANEL_SIZE)[0],
-    )
-
-
-@compile_helper
-def _split_group(
-    parameters: FloatArray, group: int, chunk: _Chunk
-) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the input weights, the biases and the output weights of one group of units."""
-    input_size, output_size = chunk.input_width * PANEL_WIDTH, len(chunk.outputs)
-    start = group * (input_size + PANEL_WIDTH + output_size) + input_size
-    stop = start + PANEL_WIDTH
-    return (
-        parameters[start - input_size : start],
-        parameters[start:stop],
-        parameters[stop : stop + output_size],
-    )
-
-
-@compile_helper
-def _gather_rows(inputs: FloatArray, row_indices: IntArray, panels: FloatArray) -> None:
-    for row in range(len(row_indices)):
-        index, offset = uint64(row_indices[row]), row * PANEL_WIDTH
-        for panel in range(len(panels)):
-            start = panel * PANEL_WIDTH
-            for column in range(min(PANEL_WIDTH, inputs.shape[1] - start)):
-                panels[panel, uint64(offset + column)] = inputs[index, uint64(start + column)]
-
-
-@compile_helper
-def _propagate_forward(parameters: FloatArray, chunk: _Chunk) -> None:
-    """Write the activations and the logits of the chunk's inputs."""
-    outputs, output_width = chunk.outputs, len(chunk.outputs) // PANEL_WIDTH
-    for label in range(output_width):
-        bias = parameters[label - output_width]
-        for row in range(PANEL_WIDTH):
-            outputs[uint64(label * PANEL_WIDTH + row)] = bias
-    for group in range(len(chunk.activations)):
-        weights, biases, output_weights = _split_group(parameters, group, chunk)
-        hidden = chunk.activations[group]
-        for row in range(PANEL_WIDTH):
-            for unit in range(len(biases)):
-                hidden[uint64(row * PANEL_WIDTH + unit)] = biases[unit]
-        for panel in range(len(chunk.inputs)):
-            panel_weights = weights[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
-            floor = float32(0) if panel == len(chunk.inputs) - 1 else NO_FLOOR
-            add_panel_product(chunk.inputs[panel], PANEL_WIDTH, 1, panel_weights, hidden, floor)
-        add_panel_inner_products(output_weights, hidden, outputs)
-
-
-@compile_kernel
-def _compute_logits(
-    parameters: MutableVector, inputs: Matrix, logits: MutableMatrix, sizes: Indices
+@compile_exact_kernel
+def activate_units(
+    sums: Sums,
+    batch: Indices,
+    input_scales: Matrix,
+    unit_scales: Matrix,
+    biases: Vector,
+    hidden: MutableMatrix,
+    hidden_codes: RightCodes,
+    hidden_steps: MutableVector,
 ) -> None:
-    chunk = _allocate_chunk(sizes)
-    outputs = chunk.outputs
-    for start in range(0, len(inputs), PANEL_WIDTH):
-        row_indices = np.arange(start, min(start + PANEL_WIDTH, len(inputs)))
-        _gather_rows(inputs, row_indices, chunk.inputs)
-        _propagate_forward(parameters, chunk)
-        for label in range(len(logits)):
-            for row in range(len(row_indices)):
-                logits[label, uint64(start + row)] = outputs[uint64(label * PANEL_WIDTH + row)]
+    """Turn the first layer's product `sums` into the activations and their codes."""
+    weight_steps, code_sums = unit_scales[WEIGHT_STEP], unit_scales[CODE_SUM]
+    for row in range(len(batch)):
+        step, zero_code = input_scales[batch[row], 0], input_scales[batch[row], 1]
+        totals, values, codes, bits = sums[row], hidden[row], hidden_codes[row], int32(0)
+        for unit in range(len(values)):
+            total = float32(totals[unit]) - zero_code * code_sums[unit]
+            value = total * (step * weight_steps[unit]) + biases[unit]
+            values[unit] = value = float32(0) if value < float32(0) else value
+            bits = int32(max(bits, get_magnitude_bits(value)))
+        hidden_steps[row] = compute_step(bits, MAX_CODE)
+        scale = float32(1) / hidden_steps[row]
+        for unit in range(len(values)):
+            codes[unit] = round_to_code(values[unit] * scale)
 
 
-@compile_helper
-def _compute_errors(outputs: FloatArray, masses: FloatArray, row_indices: IntArray) -> Scalar:
-    """Replace the logits `outputs` by the loss's derivatives, and return the rows' total mass."""
-    class_count, values = masses.shape[1], outputs.reshape(-1, PANEL_WIDTH)
-    scratch = np.zeros((3, PANEL_WIDTH), float32)
-    maxima, totals, row_masses = scratch[0], scratch[1], scratch[2]
-    maxima.fill(-np.inf)
-    find_maxima(values[:class_count], maxima)
-    for label in range(class_count):
-        for row in range(PANEL_WIDTH):
-            value = compute_exp(max(values[label, row] - maxima[row], float32(MIN_SHIFTED_LOGIT)))
-            values[label, row] = value
-            totals[row] += value
-    for row in range(len(row_indices)):
-        index, row_mass = uint64(row_indices[row]), float32(0)
-        for label in range(class_count):
-            row_mass += masses[index, label]
-        row_masses[row] = row_mass
-    for label in range(class_count):
-        for row in range(PANEL_WIDTH):
-            values[label, row] *= row_masses[row] / totals[row]
-    for row in range(len(row_indices)):
-        index = uint64(row_indices[row])
-        for label in range(class_count):
-            values[label, row] -= masses[index, label]
-    outputs[class_count * PANEL_WIDTH :].fill(0)
-    return row_masses.sum()
-
-
-@compile_helper
-def _propagate_backward(
-    parameters: FloatArray, chunk: _Chunk, row_count: int, gradient: FloatArray
-) -> None:
-    """Add the chunk's gradient to `gradient`. Its outputs are the errors of `row_count` rows."""
-    errors, deltas, output_width = chunk.outputs, chunk.deltas, len(chunk.outputs) // PANEL_WIDTH
-    for label in range(output_width):
-        total = float32(0)
-        for row in range(PANEL_WIDTH):
-            total += errors[uint64(label * PANEL_WIDTH + row)]
-        gradient[label - output_width] += total
-    for group in range(len(chunk.activations)):
-        weight_sums, bias_sums, output_sums = _split_group(gradient, group, chunk)
-        hidden = chunk.activations[group]
-        add_panel_product(errors, PANEL_WIDTH, 1, hidden, output_sums)
-        deltas.fill(0)
-        add_panel_product(errors, 1, PANEL_WIDTH, _split_group(parameters, group, chunk)[2], deltas)
-        for offset in range(len(deltas)):
-            # A conditional store would be masked, which is slow on AMD processors.
-            deltas[offset] *= float32(hidden[offset] > float32(0))
-        for row in range(0, PANEL_WIDTH, TILE_SIZE):
-            for unit in range(PANEL_WIDTH):
-                a, b, c, d = load_tile(deltas, row * PANEL_WIDTH + unit, PANEL_WIDTH)
-                bias_sums[unit] += a + b + c + d
-        nonzero_deltas = deltas[: (row_count + -row_count % TILE_SIZE) * PANEL_WIDTH]
-        for panel in range(len(chunk.inputs)):
-            panel_sums = weight_sums[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
-            add_panel_product(chunk.inputs[panel], 1, PANEL_WIDTH, nonzero_deltas, panel_sums)
-
-
-@compile_kernel
-def _run_adam(
-    parameters: MutableVector,
-    penalties: Vector,
-    inputs: Matrix,
+@compile_exact_kernel
+def compute_errors(
+    sums: Sums,
+    batch: Indices,
     masses: Matrix,
-    row_indices: Indices,
-    batch_sizes: Indices,
-    step_sizes: Vector,
-    rates: Vector,
-    samples_rows: Index,
-    sizes: Indices,
-) -> None:
-    chunk, stop = _allocate_chunk(sizes), 0
-    gradient = allocate_buffer(1, len(parameters))[0]
-    means, squares = allocate_buffer(1, len(parameters))[0], allocate_buffer(1, len(parameters))[0]
-    for step in range(len(batch_sizes)):
-        start, stop, total_mass = stop, stop + batch_sizes[step], float32(0)
-        for first in range(start, stop, PANEL_WIDTH):
-            indices = row_indices[first : min(first + PANEL_WIDTH, stop)]
-            _gather_rows(inputs, indices, chunk.inputs)
-            _propagate_forward(parameters, chunk)
-            total_mass += _compute_errors(chunk.outputs, masses, indices)
-            row_count = len(indices)
-            if samples_rows:
-                errors = chunk.outputs.reshape(-1, PANEL_WIDTH)
-                row_count = sample_rows(errors, row_count, (chunk.inputs, chunk.activations))
-            _propagate_backward(parameters, chunk, row_count, gradient)
-        update_parameters(
-            parameters, means, squares, penalties, gradient, total_mass, step_sizes[step], rates
+    first_classes: Indices,
+    row_masses: Vector,
+    hidden_steps: Vector,
+    class_steps: Vector,
+    biases: Vector,
+    errors: MutableMatrix,
+) -> float:
+    """Turn the output layer's `sums` into the loss's derivatives. Return the batch's mass."""
+    row_count, total_mass = len(batch), 0.0
+    maxima, totals = np.full(row_count, -np.inf, float32), np.zeros(row_count, float32)
+    for label in range(len(sums)):
+        values, step, bias = errors[label], class_steps[label], biases[label]
+        for row in range(row_count):
+            values[row] = value = float32(sums[label, row]) * (step * hidden_steps[row]) + bias
+            maxima[row] = np.maximum(maxima[row], value)
+    for label in range(len(sums)):
+        values = errors[label]
+        for row in range(row_count):
+            values[row] = approximate_exp(
+                max(values[row] - maxima[row], float32(MIN_SHIFTED_LOGIT))
+            )
+            totals[row] += values[row]
+    for row in range(row_count):
+        total_mass += row_masses[batch[row]]
+        totals[row] = row_masses[batch[row]] / totals[row]
+    for label in range(len(sums)):
+        values = errors[label]
+        for row in range(row_count):
+            values[row] *= totals[row]
+    for row in range(row_count):
+        index = batch[row]
+        for offset in range(masses.shape[1]):
+            errors[uint64(first_classes[index] + offset), row] -= masses[index, offset]
+    return total_mass
+
+
+@compile_exact_kernel
+def draw_row_weights(errors: Matrix, weights: MutableVector) -> None:
+    """Write the weights of an importance sample of the rows, which omits many fitted ones.
+
+    A row's probability is the norm of its `errors` over the mean norm, and its weight the inverse.
+    The gradient stays unbiased, and no row's grows beyond the mean (journal/task-cost.md). The
+    sample is systematic, which needs no generator because the rows are in random order.
+    """
+    norms, total_norm, cumulative_probability = np.zeros_like(weights), 1e-20, 0.5
+    for label in range(len(errors)):
+        for row in range(len(norms)):
+            norms[row] += errors[label, row] * errors[label, row]
+    for row in range(len(norms)):
+        norms[row] = np.sqrt(norms[row])
+    for row in range(len(norms)):
+        total_norm += norms[row]
+    factor = len(norms) / total_norm
+    for row in range(len(norms)):
+        probability = min(norms[row] * factor, 1.0)
+        cumulative_probability += probability
+        is_drawn = cumulative_probability >= 1
+        cumulative_probability -= is_drawn
+        weights[row] = is_drawn / max(probability, 1e-20)
+
+
+@compile_inline
+def _copy_row(values: NDArray[Any], source: int, target: int) -> None:
+    source_row, target_row = values[source], values[target]
+    for column in range(len(source_row)):
+        target_row[column] = source_row[column]
+
+
+@compile_exact_kernel
+def propagate_errors(
+    errors: MutableMatrix,
+    row_weights: Vector,
+    batch: Indices,
+    input_scales: Matrix,
+    batch_codes: LeftCodes,
+    hidden: MutableMatrix,
+    output_weights: Matrix,
+    gradient: MutableMatrix,
+    unit_scales: MutableMatrix,
+    deltas: MutableMatrix,
+    delta_codes: RightCodes,
+) -> int:
+    """Move the rows with a weight to the front, and write the operands of the backward product.
+
+    Args:
+        gradient: Gets that of the output weights, the hidden biases, and the output biases.
+
+    Returns:
+        The product's row count.
+    """
+    (class_count, unit_count), row_capacity = output_weights.shape, errors.shape[1]
+    rows, count = np.empty(len(batch), np.int64), 0
+    for row in range(len(batch)):
+        rows[count] = row
+        count += row_weights[row] != 0
+    for index in range(count):
+        if rows[index] != index:
+            _copy_row(batch_codes, rows[index], index)
+            _copy_row(hidden, rows[index], index)
+    tiled_count, flat_errors = count + -count % TILE_SIZE, errors.reshape(-1)
+    output_bias_sums = gradient[class_count + 1 :].reshape(-1)
+    for label in range(class_count):
+        values, total = errors[label], float32(0)
+        for index in range(count):
+            source = uint64(rows[index])
+            values[index] = values[source] * row_weights[source]
+            total += values[index]
+        values[count:tiled_count] = 0
+        output_bias_sums[label] = total
+    flat_hidden, flat_deltas = hidden[:count].reshape(-1), deltas[:tiled_count].reshape(-1)
+    output_sums, flat_weights = gradient[:class_count].reshape(-1), output_weights.reshape(-1)
+    flat_deltas.fill(0)
+    add_matrix_product(flat_errors, row_capacity, 1, flat_hidden, output_sums, unit_count, NO_FLOOR)
+    add_matrix_product(
+        flat_errors, 1, row_capacity, flat_weights, flat_deltas, unit_count, NO_FLOOR
+    )
+
+    bias_sums, bits = gradient[class_count], np.zeros(unit_count, int32)
+    for index in range(count):
+        values, activations, step = (
+            deltas[index],
+            hidden[index],
+            input_scales[batch[rows[index]], 0],
         )
+        for unit in range(unit_count):
+            # A conditional store would be masked, which is slow on AMD processors.
+            value = values[unit] * float32(activations[unit] > float32(0))
+            bias_sums[unit] += value
+            values[unit] = value * step
+            bits[unit] = max(bits[unit], get_magnitude_bits(value * step))
+    scales, offsets = np.empty(unit_count, float32), unit_scales[DELTA_OFFSET]
+    for unit in range(unit_count):
+        unit_scales[DELTA_STEP, unit] = step = compute_step(bits[unit], MAX_CODE)
+        scales[unit], offsets[unit] = float32(1) / step, 0
+    for index in range(count):
+        values, codes = deltas[index], delta_codes[index]
+        zero_code = input_scales[batch[rows[index]], 1]
+        for unit in range(unit_count):
+            code = np.rint(values[unit] * scales[unit])
+            offsets[unit] += zero_code * code
+            codes[unit] = int32(code)
+    padded_count = max(count + -count % ROW_MULTIPLE, ROW_MULTIPLE)
+    delta_codes[count:padded_count] = 0
+    return padded_count
+
+
+@compile_exact_kernel
+def update_input_weights(
+    layer: _Layer,
+    sums: Sums,
+    unit_scales: MutableMatrix,
+    weight_codes: RightCodes,
+    penalty: Scalar,
+    divisor: Scalar,
+    step_size: Scalar,
+    moment_rates: Vector,
+) -> None:
+    """Take a step of Adam on the backward product `sums`, and quantize the new weights.
+
+    Args:
+        layer: The weights and their two moments.
+    """
+    unit_count, decay, limit = sums.shape[1], penalty / divisor, float32(MAX_CODE)
+    mean_rate, square_rate = moment_rates[0], moment_rates[1]
+    # A weight rarely moves by more than `step_size`, so the last magnitudes give the range.
+    steps = (unit_scales[MAX_WEIGHT] + step_size + MIN_RANGE) / limit
+    scales, delta_steps = float32(1) / steps, unit_scales[DELTA_STEP] / divisor
+    offsets = unit_scales[DELTA_OFFSET]
+    bits, code_sums = np.zeros(unit_count, int32), np.zeros(unit_count, float32)
+    for row in range(len(sums)):
+        values, means, squares = layer[0, row], layer[1, row], layer[2, row]
+        totals, codes = sums[row], weight_codes[row]
+        for unit in range(unit_count):
+            slope = (float32(totals[unit]) - offsets[unit]) * delta_steps[unit] + decay * values[
+                unit
+            ]
+            change, means[unit], squares[unit] = compute_adam_step(
+                slope, means[unit], squares[unit], mean_rate, square_rate
+            )
+            values[unit] -= step_size * change
+        for unit in range(unit_count):
+            bits[unit] = max(bits[unit], get_magnitude_bits(values[unit]))
+            code = np.rint(min(max(values[unit] * scales[unit], -limit), limit))
+            code_sums[unit] += code
+            codes[unit] = int32(code)
+    for unit in range(unit_count):
+        unit_scales[WEIGHT_STEP, unit], unit_scales[CODE_SUM, unit] = steps[unit], code_sums[unit]
+        unit_scales[MAX_WEIGHT, unit] = int32(bits[unit]).view(float32)
+
+
+@compile_exact_kernel
+def quantize_output_weights(weights: Matrix, codes: LeftCodes, steps: MutableVector) -> None:
+    """Write each class's `codes`, which have `ZERO_POINT`, and its step."""
+    for label in range(len(codes)):
+        values, class_codes, bits = weights[label], codes[label], int32(0)
+        for unit in range(len(values)):
+            bits = int32(max(bits, get_magnitude_bits(values[unit])))
+        steps[label] = compute_step(bits, MAX_OFFSET_CODE)
+        scale = float32(1) / steps[label]
+        for unit in range(len(values)):
+            class_codes[unit] = int32(round_to_code(values[unit] * scale) + ZERO_POINT)

@@ -7,6 +7,7 @@ import numpy as np
 from scipy.linalg import eigh, qr
 
 from lattice_exchange.models.compilation import copy_aligned, pack_floats
+from lattice_exchange.models.half_precision import expand_floats
 from lattice_exchange.models.kernels import add_combinations, add_inner_products
 from lattice_exchange.protocol.arrays import FloatArray
 
@@ -14,6 +15,10 @@ from lattice_exchange.protocol.arrays import FloatArray
 _MAX_EXACT_WIDTH = 1_024
 _LEADING_AXIS_COUNT = 256
 _MAX_ROW_COUNT = 16_384
+# These precondition an embedding about as well as all axes (journal/integer-training.md).
+_ROUGH_AXIS_COUNT, _ROUGH_ROW_COUNT = 128, 2_048
+# With a smaller share of the mean variance left for each other axis, the spectrum is too steep.
+_MIN_REMAINDER_SHARE = 0.04
 
 
 @dataclass(frozen=True)
@@ -26,27 +31,38 @@ class PrincipalAxes:
     Attributes:
         axes: Orthonormal rows, in ascending order of variance.
         variances: The second moment of each coordinate's input.
+        is_rough: Whether they are the result of `estimate_roughly`.
     """
 
     center: FloatArray
     axes: FloatArray
     variances: FloatArray
+    is_rough: bool = False
 
     @classmethod
     def from_rows(cls, features: FloatArray) -> Self:
         """Decompose a sample of `features`. A wide table gets only its leading axes."""
-        row_count, width = features.shape
-        indices = np.sort(np.random.default_rng(0).permutation(row_count)[:_MAX_ROW_COUNT])
-        rows = features.take(indices, axis=0)
-        center = np.full(len(rows), 1 / len(rows), np.float32) @ rows
-        rows -= center
+        (center, rows), width = _sample_rows(features, _MAX_ROW_COUNT), features.shape[1]
         # On a tall table, all axes save more passes than they cost.
         if width <= _MAX_EXACT_WIDTH or width**2 <= _LEADING_AXIS_COUNT * len(rows):
             variances, axes = _find_all_axes(rows)
         else:
-            variances, axes = _find_leading_axes(rows)
+            variances, axes = _find_leading_axes(rows, _LEADING_AXIS_COUNT)
             variances = np.append(variances, np.full(width, variances[0]))
         return cls(center, copy_aligned(axes), pack_floats(np.append(variances, 1)))
+
+    @classmethod
+    def estimate_roughly(cls, features: FloatArray) -> Self:
+        """Return a few leading axes if the other directions are alike, or else `from_rows`."""
+        if (width := features.shape[1]) > 2 * _ROUGH_AXIS_COUNT and len(features) > width:
+            center, rows = _sample_rows(features, _ROUGH_ROW_COUNT)
+            variances, axes = _find_leading_axes(rows, _ROUGH_AXIS_COUNT)
+            total = float(np.vecdot(rows, rows).mean())
+            remainder = (total - variances.sum()) / (width - len(axes))
+            if remainder > _MIN_REMAINDER_SHARE * total / width:
+                variances = np.concatenate([variances, np.full(width, remainder), [1]])
+                return cls(center, copy_aligned(axes), pack_floats(variances), is_rough=True)
+        return cls.from_rows(features)
 
     def convert_gradient(self, gradient: FloatArray) -> FloatArray:
         """Map a gradient by the weights to the gradient by the coordinates."""
@@ -74,6 +90,15 @@ class PrincipalAxes:
         return coordinates
 
 
+def _sample_rows(features: FloatArray, max_row_count: int) -> tuple[FloatArray, FloatArray]:
+    """Return the mean of a sample, and its centered rows."""
+    indices = np.sort(np.random.default_rng(0).permutation(len(features))[:max_row_count])
+    rows = expand_floats(features.take(indices, axis=0))
+    center = np.full(len(rows), 1 / len(rows), np.float32) @ rows
+    rows -= center
+    return center, rows
+
+
 def _find_all_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
     covariance = rows.T @ rows / len(rows)
     # In float32, one feature of a far larger scale would hide the variances of all others.
@@ -84,10 +109,9 @@ def _find_all_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
     return np.maximum(variances, rounding_error), axes.T
 
 
-def _find_leading_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
+def _find_leading_axes(rows: FloatArray, axis_count: int) -> tuple[FloatArray, FloatArray]:
     """Run subspace iteration (Halko et al., 2011)."""
-    shape = (rows.shape[1], _LEADING_AXIS_COUNT)
-    basis = np.random.default_rng(0).standard_normal(shape, np.float32)
+    basis = np.random.default_rng(0).standard_normal((rows.shape[1], axis_count), np.float32)
     for _ in range(2):
         basis = qr(rows.T @ (rows @ basis), mode="economic", check_finite=False)[0]
     variances, axes = _find_all_axes(rows @ basis)

@@ -8,7 +8,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
@@ -156,7 +156,9 @@ def encode_dataset(
         raise convert_validation_error(error) from None
 
 
-def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:
+def decode_features(
+    dataset: Dataset, parameter: str, dtype: DTypeLike = np.float32
+) -> NDArray[np.floating]:
     """Return the (row_count, width) features, which may be read-only; errors name `parameter`."""
     row_count = len(dataset.labels)
     expected_byte_count = dataset.get_dtype().itemsize * dataset.count_values()
@@ -167,7 +169,7 @@ def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:
             f"have {expected_byte_count} bytes, got {len(dataset.features)}",
         )
     values = np.frombuffer(dataset.features, dataset.get_dtype())
-    return values.astype(np.float32, copy=False).reshape(row_count, dataset.width)
+    return values.astype(dtype, copy=False).reshape(row_count, dataset.width)
 
 
 class Identity(msgspec.Struct, frozen=True):

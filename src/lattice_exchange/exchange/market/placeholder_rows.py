@@ -8,8 +8,9 @@ features. See journal/input-checks.md.
 from typing import NamedTuple, Self
 
 import numpy as np
-import xxhash
 
+from lattice_exchange.models.compilation import Indices, Matrix, compile_kernel
+from lattice_exchange.models.half_precision import iterate_blocks
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -29,9 +30,12 @@ class HashedRows(NamedTuple):
 
     @classmethod
     def from_features(cls, features: FloatArray) -> Self:
-        """Hash the rows of `features`."""
-        digests = map(xxhash.xxh3_64_intdigest, np.ascontiguousarray(features))
-        return cls(features, np.fromiter(digests, np.uint64, len(features)).view(np.int64))
+        """Hash the values of `features`, whichever type they have."""
+        shape, hashes = features.shape[1:], np.empty(len(features), np.int64)
+        factors = np.random.default_rng(0).integers(2**62, size=shape) * 2 + 1
+        for rows, block in iterate_blocks(features):
+            hashes[rows] = _hash_rows(block, factors)
+        return cls(features, hashes)
 
 
 def require_no_placeholders(parameter: str, rows: HashedRows, labels: IntArray) -> None:
@@ -57,6 +61,19 @@ def require_no_placeholders(parameter: str, rows: HashedRows, labels: IntArray) 
                 f"{', '.join(map(str, numbers[:_NAMED_ROW_COUNT]))}), as placeholders for missing "
                 "or failed images do: remove them, or extract their features again",
             )
+
+
+@compile_kernel
+def _hash_rows(rows: Matrix, factors: Indices) -> IntArray:
+    """Return sums of products modulo 2**64. The shift brings a difference in sign to a low bit."""
+    hashes = np.empty(len(rows), np.int64)
+    for row in range(len(rows)):
+        total = 0
+        for column in range(len(factors)):
+            bits = np.int64(np.float32(rows[row, column]).view(np.uint32))
+            total += factors[column] * (bits ^ bits >> 20)
+        hashes[row] = total
+    return hashes
 
 
 def _find_constant_rows(features: FloatArray) -> IntArray:

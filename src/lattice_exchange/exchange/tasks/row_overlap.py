@@ -13,6 +13,8 @@ from scipy.spatial import KDTree
 from scipy.special import bdtrc
 
 from lattice_exchange.exchange.market.placeholder_rows import HashedRows
+from lattice_exchange.models.half_precision import expand_floats, iterate_blocks
+from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -47,6 +49,7 @@ def require_distinct_rows(train_rows: HashedRows, validation_rows: HashedRows) -
             for index in first_indices[:_SAMPLE_ROW_COUNT]
         ]
     )
+    sample = expand_floats(sample)
     copy_ids = _group_near_rows(_project_rows(train, validation, sample)[first_indices])[exact_ids]
     validation_ids = np.unique(exact_ids[train_count:])
     copied_ids = np.intersect1d(validation_ids, exact_ids[:train_count])
@@ -79,18 +82,19 @@ def require_distinct_rows(train_rows: HashedRows, validation_rows: HashedRows) -
 
 def _project_rows(train: FloatArray, validation: FloatArray, sample: FloatArray) -> FloatArray:
     """Return a few coordinates whose distances estimate the rows' RMS standardized differences."""
-    center = np.median(sample.astype(np.float64), axis=0)
-    deviations = [np.median(x[x > 0]) if x.any() else 1.0 for x in np.abs(sample - center).T]
-    directions = np.random.default_rng(0).standard_normal((len(center), _PROJECTION_WIDTH))
-    directions /= np.array(deviations)[:, None] * math.sqrt(directions.size)
-    block_row_count = max(1, _BLOCK_VALUE_COUNT // len(center))
-    return np.concatenate(
-        [
-            (rows[start : start + block_row_count] - center) @ directions
-            for rows in (train, validation)
-            for start in range(0, len(rows), block_row_count)
-        ]
-    )
+    # Sorting rows is many times faster than `np.median`.
+    columns = np.sort(np.ascontiguousarray(sample.T), axis=1)
+    center = columns[:, len(sample) // 2]
+    with np.errstate(over="ignore", invalid="ignore"):
+        offsets = np.sort(np.abs(columns - center[:, None]), axis=1)
+        ranks = len(sample) - 1 - np.count_nonzero(offsets, axis=1) // 2
+        deviations = offsets[np.arange(len(center)), ranks].astype(float)
+        directions = np.random.default_rng(0).standard_normal((len(center), _PROJECTION_WIDTH))
+        directions /= np.where(deviations > 0, deviations, 1)[:, None] * math.sqrt(directions.size)
+        weights = np.asfortranarray(directions, np.float32)
+        blocks = (block for rows in (train, validation) for _, block in iterate_blocks(rows))
+        points = np.hstack([apply_linear_model(weights, block - center) for block in blocks])
+    return np.asarray(np.nan_to_num(points.T), float)
 
 
 def _group_near_rows(points: FloatArray) -> IntArray:

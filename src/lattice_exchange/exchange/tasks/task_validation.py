@@ -62,13 +62,13 @@ def decode_task(
 ) -> tuple[TaskData, list[str]]:
     """Return the data of the untrusted `request`, and its subgroup names by group index.
 
-    Its `model` is the nearest one with a fast estimate.
+    Its `model` is the nearest one with a fast estimate. Its features keep their uploaded type.
     """
     labels = _TaskLabels.from_request(request, class_names)
 
     def decode_rows(dataset: Dataset, parameter: str) -> tuple[FloatArray, IntArray]:
         features, indices = decode_dataset(
-            dataset, parameter, input_width, labels.accepted_names, read_chunk
+            dataset, parameter, input_width, labels.accepted_names, read_chunk, keeps_float16=True
         )
         return features, labels.task_classes[indices]
 

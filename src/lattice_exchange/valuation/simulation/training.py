@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from lattice_exchange.models.evaluation import evaluate_network
 from lattice_exchange.models.logistic import LogisticTrainer
 from lattice_exchange.models.mlp import BATCH_SIZE, count_epochs, train_mlp
 from lattice_exchange.models.network import Architecture, compute_precise_softmax
@@ -17,7 +18,7 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.simulation import other_models
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
-from lattice_exchange.valuation.tasks.baseline import MIN_SAMPLED_WIDTH, evaluate_network
+from lattice_exchange.valuation.tasks.baseline import MIN_SAMPLED_WIDTH
 
 _MAX_VALUE_COUNT = 40_000_000
 # A sample's own excess loss is about half of its parameters over its rows. A logistic fit's loss

@@ -5,7 +5,7 @@ encoder's full width. The penalty and the class weights are tuned for the task's
 validation rows, as the buyer could tune them.
 """
 
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from lattice_exchange.protocol.specs import ModelKind, ModelSpec
@@ -18,7 +18,7 @@ from lattice_exchange.valuation.tasks.baseline import (
     train_baseline,
 )
 from lattice_exchange.valuation.tasks.standardized_task import standardize_task
-from lattice_exchange.valuation.tasks.tuning import tune_logistic_model, tune_mlp
+from lattice_exchange.valuation.tasks.tuning import refit_model, tune_logistic_model, tune_mlp
 from lattice_exchange.valuation.types import TaskData
 
 _MLP_SEED_COUNT = 3
@@ -50,12 +50,9 @@ def list_task_fits(model: ModelSpec, input_width: int) -> list[TaskFit]:
 
 
 def group_task_fits(model: ModelSpec, input_width: int) -> list[list[TaskFit]]:
-    """Divide `list_task_fits` into parallel jobs. The fits of a job share one factorization."""
-    groups: dict[Hashable, list[TaskFit]] = {}
-    for fit in list_task_fits(model, input_width):
-        is_mlp_seed = model.kind == "mlp" and fit.tuned_kind is None
-        groups.setdefault(fit if is_mlp_seed else fit.has_reference, []).append(fit)
-    return list(groups.values())
+    """Divide `list_task_fits` into parallel jobs: all searches, and each untuned fit."""
+    fits = list_task_fits(model, input_width)
+    return [[fit for fit in fits if fit.tuned_kind], *([fit] for fit in fits if not fit.tuned_kind)]
 
 
 def run_task_fit(context: MarketContext, task: TaskData, fit: TaskFit) -> FreeModel:
@@ -79,15 +76,19 @@ def fit_free_models(
     rows: Mapping[bool, FreeRows], model: ModelSpec, fits: Sequence[TaskFit]
 ) -> dict[TaskFit, FreeModel]:
     """Run `fits` on the result of `build_free_rows`."""
-
-    def run_fit(fit: TaskFit) -> FreeModel:
+    models: dict[TaskFit, FreeModel] = {}
+    for fit in fits:
+        table, pooled_fit = rows[fit.has_reference], fit._replace(has_reference=True)
         if fit.tuned_kind is None:
-            return train_baseline(rows[fit.has_reference], model, fit.seed)
-        if fit.tuned_kind == "mlp":
-            return tune_mlp(rows[fit.has_reference], model.hidden_units)
-        return tune_logistic_model(rows[fit.has_reference])
-
-    return {fit: run_fit(fit) for fit in fits}
+            models[fit] = train_baseline(table, model, fit.seed)
+        elif table.similar_rows:
+            pooled = models if pooled_fit in models else fit_free_models(rows, model, [pooled_fit])
+            models[fit] = refit_model(table, pooled[pooled_fit])
+        elif fit.tuned_kind == "mlp":
+            models[fit] = tune_mlp(table, model.hidden_units)
+        else:
+            models[fit] = tune_logistic_model(table)
+    return models
 
 
 def select_free_models(models: Iterable[FreeModel]) -> tuple[FreeModel, ...]:

@@ -1,6 +1,6 @@
 """The equivalent of scikit-learn's `StandardScaler`."""
 
-from collections.abc import Iterator
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -15,12 +15,14 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
+from lattice_exchange.models.half_precision import MAX_HALF, iterate_blocks, store_floats
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Beside a standardized feature this large, float32 rounding hides all the others.
 _MAX_STANDARDIZED_MAGNITUDE = 1e6
-_BLOCK_ROW_COUNT = 256
+# Rounding to float16 moves a score by 0.02%, and halves a large task's memory and files.
+_MIN_HALF_VALUE_COUNT = 2**22
 
 
 @dataclass(frozen=True)
@@ -35,7 +37,7 @@ class Scaler:
         """Measure the mean and the deviation of each column."""
         origin = pack_floats(features[0]).astype(np.float64)
         sums = np.zeros((2, len(origin)))
-        for block in _iterate_blocks(features):
+        for _, block in iterate_blocks(features):
             sums += _sum_powers(block, origin)
         offsets, squares = sums / len(features)
         center, deviations = origin + offsets, np.sqrt(np.maximum(squares - offsets**2, 0))
@@ -43,32 +45,39 @@ class Scaler:
         return cls(center, deviations)
 
     def standardize_features(self, *tables: FloatArray) -> FloatArray:
-        """Return the float32 standard scores of the concatenated `tables`.
+        """Return the standard scores of the concatenated `tables`. Many are float16 if they fit.
 
         Raises:
             LatticeError: `numerical_failure` if a score is extreme.
         """
-        width, scales, start = len(self.center), 1 / self.deviations, 0
-        standardized = allocate_aligned(sum(map(len, tables)), width)
-        magnitudes = np.zeros(width, np.float32)
-        for block in _iterate_blocks(*tables):
-            rows = block.reshape(len(block), width)
-            _standardize_rows(rows, self.center, scales, standardized[start:], magnitudes)
-            start += len(rows)
+        if sum(table.size for table in tables) >= _MIN_HALF_VALUE_COUNT:
+            scores, magnitudes = self._compute_scores(tables, np.float16)
+            if magnitudes.max() <= MAX_HALF:
+                return scores
+        scores, magnitudes = self._compute_scores(tables, np.float32)
         for index in np.flatnonzero(magnitudes > _MAX_STANDARDIZED_MAGNITUDE):
             raise LatticeError(
                 ErrorCode.NUMERICAL_FAILURE,
                 f"feature {index + 1} has a deviation of {self.deviations[index]:.1e} in train, "
                 "too small to standardize the validation and reference sets; make it constant",
             )
-        return standardized
+        return scores
 
-
-def _iterate_blocks(*tables: FloatArray) -> Iterator[FloatArray]:
-    """Yield float32 rows, without converting a whole table at once."""
-    for table in tables:
-        for start in range(0, len(table), _BLOCK_ROW_COUNT):
-            yield pack_floats(table[start : start + _BLOCK_ROW_COUNT])
+    def _compute_scores(
+        self, tables: Sequence[FloatArray], dtype: type
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the scores, and each column's largest magnitude."""
+        width, scales = len(self.center), 1 / self.deviations
+        remaining = scores = allocate_aligned(sum(map(len, tables)), width, dtype=dtype)
+        magnitudes = np.zeros(width, np.float32)
+        for table in tables:
+            for rows, block in iterate_blocks(table):
+                block_scores = np.empty((len(block), width), np.float32)
+                block = block.reshape(block_scores.shape)
+                _standardize_rows(block, self.center, scales, block_scores, magnitudes)
+                store_floats(block_scores, remaining[rows])
+            remaining = remaining[len(table) :]
+        return scores, magnitudes
 
 
 @compile_kernel

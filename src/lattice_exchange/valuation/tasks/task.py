@@ -163,15 +163,20 @@ class PreparedTask:
         return self.free_model.score - self.baseline_score
 
 
-def train_networks(task: StandardizedTask, fits: Sequence[TaskFit]) -> TrainedNetworks:
-    """Run one job of `group_task_fits`. With the results of all, `prepare_task` trains nothing."""
-    networks: TrainedNetworks = {}
+def train_networks(
+    task: StandardizedTask, fits: Sequence[TaskFit], known_networks: TrainedNetworks | None = None
+) -> TrainedNetworks:
+    """Run one job of `group_task_fits`, and return the networks that `known_networks` lack.
+
+    With the results of all jobs, `prepare_task` trains nothing.
+    """
+    networks = dict(known_networks := known_networks or {})
     rows = build_free_rows(task, networks)
     fit_free_models(rows, task.data.model, fits)
     if TaskFit(True, "logistic_regression") in fits:
         # The fits of this check reuse the factorization of the same rows.
         compare_with_training_rows(rows[True], len(task.train_inputs))
-    return networks
+    return {key: network for key, network in networks.items() if key not in known_networks}
 
 
 def prepare_task(
@@ -222,7 +227,7 @@ def prepare_task(
         validation_inputs=append_bias_column(validation_inputs),
         validation_blocks=BlockedRows.from_rows(validation_inputs),
         validation_residuals=FixedPointRows.from_rows(
-            context.transform.compute_residuals(task.validation_features)
+            task.validation_features, context.transform.approximate_residuals
         ),
         validation_ignored_features=_select_ignored_features(context, task.validation_features),
         validation_classes=classes,
@@ -256,7 +261,8 @@ def _select_ignored_features(context: MarketContext, features: FloatArray) -> Fl
     """Standardize the `features` that vary most among those constant in the reference set."""
     reference = context.reference_features
     is_ignored = reference.max(axis=0) == reference.min(axis=0)
-    ignored = features[:, is_ignored & (features.max(axis=0) > features.min(axis=0))].astype(float)
+    ignored = features[:, is_ignored].astype(float)
+    ignored = ignored[:, ignored.max(axis=0) > ignored.min(axis=0)]
     ignored = ignored[:, np.argsort(-ignored.std(axis=0))[:_MAX_IGNORED_FEATURE_COUNT]]
     return np.asarray((ignored - ignored.mean(axis=0)) / ignored.std(axis=0), np.float32)
 

@@ -1,11 +1,11 @@
 """The ranges within which a task's arithmetic is sound in float32."""
 
-import math
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.models.half_precision import iterate_blocks
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelKind, ModelSpec
@@ -23,7 +23,7 @@ L2_PENALTY_RANGES: dict[ModelKind, tuple[float, float]] = {
 _MAX_INPUT_MAGNITUDE = 1e4
 # Larger features overflow a float32 sum of squares.
 _MAX_FEATURE_MAGNITUDE = 1e15
-# The centered copy of a block fits in a core's cache.
+# The BLAS copies the projection again for each block.
 _BLOCK_VALUE_COUNT = 2**19
 
 
@@ -77,15 +77,16 @@ def _project_set(
 ) -> FloatArray:
     if len(np.unique(labels)) < 2:
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"{name} must have at least 2 classes")
-    magnitudes = np.maximum(features.max(axis=0), -features.min(axis=0))
-    for index in np.flatnonzero(magnitudes > np.float64(_MAX_FEATURE_MAGNITUDE)):
-        raise LatticeError(
-            ErrorCode.NUMERICAL_FAILURE,
-            f"{name} has a magnitude over {_MAX_FEATURE_MAGNITUDE:g} in feature {index + 1}",
-        )
-    blocks = np.array_split(features, math.ceil(features.size / _BLOCK_VALUE_COUNT))
-    inputs = np.concatenate(list(map(context.project_features, blocks)))
-    if not np.abs(inputs).max() <= _MAX_INPUT_MAGNITUDE:
+    inputs = np.empty((len(features), context.dimension), np.float32)
+    for rows, block in iterate_blocks(features, _BLOCK_VALUE_COUNT):
+        if max(block.max(), -block.min()) > _MAX_FEATURE_MAGNITUDE:
+            index = np.argmax(np.abs(block).max(axis=0) > _MAX_FEATURE_MAGNITUDE)
+            raise LatticeError(
+                ErrorCode.NUMERICAL_FAILURE,
+                f"{name} has a magnitude over {_MAX_FEATURE_MAGNITUDE:g} in feature {index + 1}",
+            )
+        inputs[rows] = context.project_features(block)
+    if not np.maximum(inputs.max(), -inputs.min()) <= _MAX_INPUT_MAGNITUDE:
         raise LatticeError(
             ErrorCode.NUMERICAL_FAILURE,
             f"{name} has features over {_MAX_INPUT_MAGNITUDE:.0f} deviations from the reference "

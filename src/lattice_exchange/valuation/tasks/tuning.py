@@ -12,7 +12,9 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
+from lattice_exchange.models.evaluation import evaluate_network
 from lattice_exchange.models.mlp import train_on_batches
+from lattice_exchange.models.mlp_training import Targets
 from lattice_exchange.models.network import (
     Architecture,
     initialize_parameters,
@@ -26,8 +28,10 @@ from lattice_exchange.valuation.tasks.baseline import FreeModel, FreeRows, Netwo
 _L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
 _INITIAL_LOGISTIC_INDEX, _INITIAL_MLP_INDEX = _L2_PENALTIES.index(100), _L2_PENALTIES.index(30)
 _CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
-# In nats for each parameter, or each row if those are fewer. Overfitting costs about 0.5.
-_LOGISTIC_LOSS_TOLERANCE = 2e-4
+# A strong penalty converges first, and a fit from there stops on the side of less overfitting.
+_FIRST_FIT_INDEX = _INITIAL_LOGISTIC_INDEX + 1
+# In nats for each parameter, or each informative row if those are fewer. Overfitting costs 0.5.
+_LOSS_TOLERANCE, _LARGE_LOSS_TOLERANCE = 2e-4, 1e-2
 _SUBSPACE_DIMENSION = 128
 _MLP_BATCH_SIZE, _MLP_MOMENT_DECAYS = 128, (0.8, 0.97)
 _MLP_STEP_COUNT, _MLP_EPOCH_COUNT = 400, 4
@@ -58,9 +62,22 @@ def tune_logistic_model(rows: FreeRows) -> FreeModel:
 def tune_mlp(rows: FreeRows, hidden_units: int) -> FreeModel:
     """Search the penalty in a subspace of the features, and then try the best at full width."""
     search = _MlpSearch(rows, rows.build_architecture(hidden_units))
-    build_candidate = functools.cache(search.build_subspace_model)
-    index = _search_penalties(lambda x: build_candidate(x).score, _INITIAL_MLP_INDEX)
-    return max(search.build_full_model(index), build_candidate(index), key=lambda x: x.score)
+    score_candidate = functools.cache(search.score_subspace_network)
+    index = _search_penalties(score_candidate, _INITIAL_MLP_INDEX)
+    model = search.build_full_model(index)
+    return model if model.score >= score_candidate(index) else search.build_subspace_model(index)
+
+
+def refit_model(rows: FreeRows, model: FreeModel) -> FreeModel:
+    """Train on `rows` with the penalty that a search on similar rows chose for `model`."""
+    spec = msgspec.structs.replace(model.spec, has_reference=rows.has_reference)
+    index, exponent = _L2_PENALTIES.index(spec.l2_penalty), spec.class_weight_exponent
+    if spec.kind == "mlp":
+        architecture = rows.build_architecture(len(model.layers[0][1]))
+        return _MlpSearch(rows, architecture).build_full_model(index)
+    key = "refitted_logistic", index, exponent
+    network = rows.get_or_train(key, lambda: _train_logistic_model(rows, index, exponent, None))
+    return rows.build_model(spec, *network)
 
 
 def _search_penalties(compute_score: Callable[[int], float], index: int) -> int:
@@ -81,26 +98,35 @@ def _compute_prior_offsets(rows: FreeRows, exponent_change: float) -> FloatArray
 
 
 def _fit_logistic_model(rows: FreeRows, index: int, exponent: float) -> Network:
-    """Start from the adjacent candidate that is nearer to the search's first."""
-    initial_exponent, architecture = _get_initial_exponent(rows), rows.build_architecture(0)
+    """Start from the adjacent candidate that is nearer to `_FIRST_FIT_INDEX`."""
+    initial_exponent = _get_initial_exponent(rows)
 
     def train_network() -> Network:
-        initial_weights, offset = None, int(np.sign(_INITIAL_LOGISTIC_INDEX - index))
+        initial_weights, offset = None, int(np.sign(_FIRST_FIT_INDEX - index))
         if offset or exponent != initial_exponent:
             adjacent_index = index + offset if exponent == initial_exponent else index
-            parameters = _fit_logistic_model(rows, adjacent_index, initial_exponent)[1]
+            architecture, parameters = _fit_logistic_model(rows, adjacent_index, initial_exponent)
             initial_weights = parameters.reshape(-1, architecture.class_count).T.copy()
             initial_weights[:, -1] += _compute_prior_offsets(rows, exponent - initial_exponent)
-        parameters_per_row = min(architecture.parameter_count / len(rows.targets), 1)
-        weights = rows.logistic_trainer.approach_minimum(
-            _L2_PENALTIES[index],
-            rows.compute_row_weights(exponent),
-            initial_weights=initial_weights,
-            loss_tolerance=_LOGISTIC_LOSS_TOLERANCE * parameters_per_row,
-        )
-        return architecture, weights.T.ravel()
+        return _train_logistic_model(rows, index, exponent, initial_weights)
 
     return rows.get_or_train(("logistic", initial_exponent, index, exponent), train_network)
+
+
+def _train_logistic_model(
+    rows: FreeRows, index: int, exponent: float, initial_weights: FloatArray | None
+) -> Network:
+    architecture, sample = rows.build_architecture(0), rows.sample
+    tolerance = _LARGE_LOSS_TOLERANCE if rows.is_large else _LOSS_TOLERANCE
+    minority_count = len(rows.targets) - rows.class_counts.max()
+    freedom = min(architecture.parameter_count, len(rows.targets), 2 * minority_count)
+    weights = rows.logistic_trainer.approach_minimum(
+        _L2_PENALTIES[index],
+        rows.compute_row_weights(exponent)[sample.indices] * sample.weights,
+        initial_weights=initial_weights,
+        loss_tolerance=tolerance * freedom / len(sample.targets),
+    )
+    return architecture, weights.T.ravel()
 
 
 @dataclass(frozen=True)
@@ -110,49 +136,84 @@ class _MlpSearch:
     rows: FreeRows
     architecture: Architecture
 
+    def score_subspace_network(self, index: int) -> float:
+        """Return the score of `build_subspace_model`, without reading the wide rows."""
+        logits = evaluate_network(*self._fit_subspace_network(index), self._validation_inputs)
+        return self._select_class_weights(self.rows.add_absent_classes(logits))[0]
+
     def build_subspace_model(self, index: int) -> FreeModel:
-        """Return the candidate whose input weights are in the span of `_subspace`."""
-
-        def train_network() -> Network:
-            if self.architecture.dimension <= _SUBSPACE_DIMENSION:
-                return self._train_network(self.rows.features, index, _FULL_WIDTH_RATE_FACTOR)
-            basis, inputs = self._subspace
-            architecture, parameters = self._train_network(inputs, index, _SUBSPACE_RATE_FACTOR)
+        """Return the candidate whose input weights are in the span of `_projection`."""
+        architecture, parameters = self._fit_subspace_network(index)
+        if self._projection:
+            basis = split_layers(self._projection[1], self._projection[0])[0][0]
             weights = split_layers(parameters, architecture)[0][0]
-            parts = basis @ weights, parameters[weights.size :]
-            return self.architecture, np.concatenate(parts, axis=None)
-
-        key = "subspace_mlp", _get_initial_exponent(self.rows), index
-        return self._tune_class_weights(index, self.rows.get_or_train(key, train_network)[1])
+            parameters = np.concatenate([basis @ weights, parameters[weights.size :]], axis=None)
+        return self._build_model(index, parameters)
 
     def build_full_model(self, index: int) -> FreeModel:
         """Return the candidate without that restriction."""
         factor = min(max(_MIN_SHORT_FIT_WIDTH / self.architecture.dimension, 1), _MAX_LENGTH_FACTOR)
-        _, parameters = self.rows.get_or_train(
-            ("mlp", index),
-            lambda: self._train_network(self.rows.features, index, _FULL_WIDTH_RATE_FACTOR, factor),
+
+        def train_network() -> Network:
+            inputs = self.rows.sample.features
+            return self._train_network(inputs, index, _FULL_WIDTH_RATE_FACTOR, factor)
+
+        key = "mlp", self.architecture.hidden_units, index
+        return self._build_model(index, self.rows.get_or_train(key, train_network)[1])
+
+    def _fit_subspace_network(self, index: int) -> Network:
+        factor = _SUBSPACE_RATE_FACTOR if self._projection else _FULL_WIDTH_RATE_FACTOR
+        key = (
+            "subspace_mlp",
+            self.architecture.hidden_units,
+            _get_initial_exponent(self.rows),
+            index,
         )
-        return self._tune_class_weights(index, parameters)
+        return self.rows.get_or_train(key, lambda: self._train_network(self._inputs, index, factor))
 
     @functools.cached_property
-    def _subspace(self) -> tuple[FloatArray, FloatArray]:
-        """A basis of a logistic model's weights and the leading axes, and the rows in it.
+    def _projection(self) -> Network | None:
+        """The map to a basis of a logistic model's weights and the leading axes, for wide rows.
 
         It is orthonormal, so a penalty means the same as at full width.
         """
         rows, exponent = self.rows, _get_initial_exponent(self.rows)
-        architecture, parameters = _fit_logistic_model(rows, _INITIAL_LOGISTIC_INDEX, exponent)
-        weights = split_layers(parameters, architecture)[0][0]
-        count = min(architecture.class_count - 1, _SUBSPACE_DIMENSION // 2)
-        directions = np.linalg.svd(weights, full_matrices=False)[0][:, :count]
-        leading_axes = rows.logistic_trainer.axes.axes[::-1][: _SUBSPACE_DIMENSION - count]
-        basis = np.linalg.qr(np.hstack([leading_axes.T, directions]))[0]
-        return basis, rows.features @ basis
+
+        def find_basis() -> Network:
+            architecture, parameters = _fit_logistic_model(rows, _INITIAL_LOGISTIC_INDEX, exponent)
+            weights = split_layers(parameters, architecture)[0][0]
+            count = min(architecture.class_count - 1, _SUBSPACE_DIMENSION // 2)
+            directions = np.linalg.svd(weights, full_matrices=False)[0][:, :count]
+            leading_axes = rows.axes.axes[::-1][: _SUBSPACE_DIMENSION - count]
+            basis = np.linalg.qr(np.hstack([leading_axes.T, directions]))[0]
+            return Architecture(len(basis), 0, basis.shape[1]), np.pad(
+                basis, [(0, 1), (0, 0)]
+            ).ravel()
+
+        is_wide = self.architecture.dimension > _SUBSPACE_DIMENSION
+        return rows.get_or_train(("subspace", exponent), find_basis) if is_wide else None
+
+    @functools.cached_property
+    def _inputs(self) -> FloatArray:
+        return self._project_rows(self.rows.sample.features)
+
+    @functools.cached_property
+    def _validation_inputs(self) -> FloatArray:
+        return self._project_rows(self.rows.validation_features)
+
+    def _project_rows(self, features: FloatArray) -> FloatArray:
+        if not self._projection:
+            return features
+        return np.ascontiguousarray(evaluate_network(*self._projection, features).T)
 
     def _train_network(
         self, inputs: FloatArray, index: int, rate_factor: float, length_factor: float = 1
     ) -> Network:
-        (row_count, dimension), rng = inputs.shape, np.random.default_rng(0)
+        (row_count, dimension), rng, sample = (
+            inputs.shape,
+            np.random.default_rng(0),
+            self.rows.sample,
+        )
         architecture = msgspec.structs.replace(self.architecture, dimension=dimension)
         step_count = max(_MLP_STEP_COUNT, _MLP_EPOCH_COUNT * row_count // _MLP_BATCH_SIZE)
         step_count = round(length_factor * step_count)
@@ -162,30 +223,32 @@ class _MlpSearch:
             initialize_parameters(architecture, rng),
             architecture,
             inputs,
-            np.eye(architecture.class_count, dtype=np.float32)[self.rows.targets].T,
+            Targets.from_labels(sample.targets, sample.weights),
             batches=rng.permutation(indices).reshape(step_count, -1),
             learning_rate=min(learning_rate, _MAX_MLP_LEARNING_RATE),
-            weight_decay=_L2_PENALTIES[index] / row_count,
+            weight_decay=_L2_PENALTIES[index] / len(self.rows.targets),
             moment_decays=_MLP_MOMENT_DECAYS,
         )
 
-    def _tune_class_weights(self, index: int, parameters: FloatArray) -> FreeModel:
+    def _select_class_weights(self, logits: FloatArray) -> tuple[float, float, FloatArray]:
+        """Return the best score of shifted `logits`, with its exponent and its offsets."""
+
+        def weight_classes(exponent: float) -> tuple[float, float, FloatArray]:
+            offsets = np.zeros(len(logits), np.float32)
+            offsets[self.rows.class_counts > 0] = _compute_prior_offsets(self.rows, exponent)
+            return self.rows.scorer.score_logits(logits + offsets[:, None]), exponent, offsets
+
+        return max(map(weight_classes, _CLASS_WEIGHT_EXPONENTS), key=lambda result: result[0])
+
+    def _build_model(self, index: int, parameters: FloatArray) -> FreeModel:
         spec = FreeModelSpec("mlp", _L2_PENALTIES[index], 0.0, self.rows.has_reference)
         model = self.rows.build_model(spec, self.architecture, parameters)
-
-        def weight_classes(exponent: float) -> FreeModel:
-            offsets = np.zeros(len(model.logits), np.float32)
-            offsets[model.class_counts > 0] = _compute_prior_offsets(self.rows, exponent)
-            (hidden_layer, (weights, biases)), logits = (
-                model.layers,
-                model.logits + offsets[:, None],
-            )
-            return replace(
-                model,
-                spec=msgspec.structs.replace(spec, class_weight_exponent=exponent),
-                layers=(hidden_layer, (weights, biases + offsets)),
-                logits=logits,
-                score=self.rows.scorer.score_logits(logits),
-            )
-
-        return max(map(weight_classes, _CLASS_WEIGHT_EXPONENTS), key=lambda x: x.score)
+        score, exponent, offsets = self._select_class_weights(model.logits)
+        hidden_layer, (weights, biases) = model.layers
+        return replace(
+            model,
+            spec=msgspec.structs.replace(spec, class_weight_exponent=exponent),
+            layers=(hidden_layer, (weights, biases + offsets)),
+            logits=model.logits + offsets[:, None],
+            score=score,
+        )

@@ -9,18 +9,19 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.evaluation import evaluate_network
 from lattice_exchange.models.logistic import LogisticTrainer
 from lattice_exchange.models.network import Architecture, compute_softmax
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import ValidationDefect
-from lattice_exchange.valuation.tasks.baseline import FreeRows, Network, evaluate_network
+from lattice_exchange.valuation.tasks.baseline import FreeRows, Network
 
 MIN_ROW_COUNT = 500
 # Near copies, such as many images of one lesion, may make up this much of an honest set.
 _MAX_REPEATED_SHARE = 0.5
 _MAX_SAMPLE_ROW_COUNT = 3_000
 _MIN_TRAIN_ROW_COUNT = 100
-_L2_PENALTY, _LOSS_TOLERANCE = 100.0, 1e-4
+_L2_PENALTY, _LOSS_TOLERANCE, _LARGE_LOSS_TOLERANCE = 100.0, 1e-4, 1e-2
 _HARD_ROW_QUANTILE = 0.3
 _ERROR_FLOOR_QUANTILE = 0.85
 _MAX_ERROR_FLOOR_RATIO = 0.65
@@ -97,9 +98,10 @@ def _predict_probabilities(
     targets, dense_targets = np.unique(rows.targets[fitted_indices], return_inverse=True)
 
     def train_subset() -> Network:
-        features, axes = rows.features[fitted_indices], rows.logistic_trainer.axes
+        features, axes = rows.features[fitted_indices], rows.axes
         trainer = LogisticTrainer(features, dense_targets, len(targets), axes)
-        weights = trainer.approach_minimum(_L2_PENALTY, loss_tolerance=_LOSS_TOLERANCE)
+        tolerance = _LARGE_LOSS_TOLERANCE if rows.is_large else _LOSS_TOLERANCE
+        weights = trainer.approach_minimum(_L2_PENALTY, loss_tolerance=tolerance)
         return Architecture(features.shape[1], 0, len(targets)), weights.T.ravel()
 
     network = rows.get_or_train(("subset", fitted_indices.tobytes()), train_subset)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lattice_exchange.models.distillation import Distiller
+from lattice_exchange.models.half_precision import expand_floats
 from lattice_exchange.models.network import Layer, apply_layers
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS, RANKING_METRICS
@@ -107,7 +108,9 @@ def _limit_loss(task_fusion: TaskFusion, fusion: Fusion, quoted_gain: float) -> 
 
 def sort_validation_rows(data: TaskData) -> FloatArray:
     """Return the validation features in the order of a `PreparedTask`."""
-    return data.validation_features[np.argsort(data.validation_labels, kind="stable")]
+    return expand_floats(
+        data.validation_features[np.argsort(data.validation_labels, kind="stable")]
+    )
 
 
 def _list_attempts(hidden_units: int, class_count: int) -> list[tuple[int, bool]]:
