@@ -2,6 +2,7 @@
 
 import functools
 from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -22,7 +23,7 @@ from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.simulation import training
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.generator import TableGenerator
-from lattice_exchange.valuation.simulation.runs import TaskRows
+from lattice_exchange.valuation.simulation.runs import DrawnRows, TaskRows
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -158,6 +159,24 @@ def test_stored_task_rows_and_an_earlier_mix_do_not_change_the_estimate(tmp_path
     estimate = simulate([profiles["clean"]], generator)
 
     assert estimate.learning_curve == simulate_task("logistic", ["clean"]).learning_curve
+
+
+@pytest.mark.parametrize("max_value_count", [2_000_000, 40_000_000])
+def test_larger_mix_draws_only_its_further_sellers(monkeypatch, max_value_count):
+    monkeypatch.setattr(training, "_MAX_VALUE_COUNT", max_value_count)
+    (profiles, releases), data = get_listings(), TASKS["logistic"]
+    task_rows, drawn_rows = TaskRows.from_task(CONTEXT, data), DrawnRows()
+    generator = TableGenerator(task_rows.public, lambda profile: releases[profile.seller_id])
+    simulate = functools.partial(simulate_mix, task_rows, data.model, get_session("logistic"))
+    expected = simulate(list(profiles.values()), generator)
+    simulate([profiles["clean"]], generator, drawn_rows=drawn_rows)
+    monkeypatch.setattr(generator, "draw_tables", Mock(wraps=generator.draw_tables))
+
+    estimate = simulate(list(profiles.values()), generator, drawn_rows=drawn_rows)
+
+    drawn_ids = {x.seller_id for x in generator.draw_tables.call_args.args[0].profiles}
+    assert drawn_ids == profiles.keys() - {"clean"}
+    assert estimate.predicted_gain == pytest.approx(expected.predicted_gain, abs=1.5)
 
 
 @pytest.mark.parametrize("max_value_count", [1_000_000, 40_000_000])

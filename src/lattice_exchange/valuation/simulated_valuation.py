@@ -17,7 +17,7 @@ from lattice_exchange.valuation.pricing.prices import round_baseline_score, roun
 from lattice_exchange.valuation.simulation.evidence import SellerReleases
 from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.other_models import correct_estimate, shift_gains
-from lattice_exchange.valuation.simulation.runs import TaskRows
+from lattice_exchange.valuation.simulation.runs import DrawnRows, TaskRows
 from lattice_exchange.valuation.simulation.simulator import simulate_mix
 from lattice_exchange.valuation.simulation.training import train_other_model
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
@@ -66,8 +66,10 @@ class SimulatedValuator:
         sold_ids = {line.seller_id for line in valuation.lines}
         sold = [profile for profile in profiles if profile.seller_id in sold_ids]
         if 0 < len(sold) < len(profiles):
-            predicted = self.simulate_mix(profiles, lambda share: report_progress(share / 2))
-            offered = self.simulate_mix(sold, lambda share: report_progress((1 + share) / 2))
+            # The sold mix comes first, so that no other seller changes its gain.
+            rows = DrawnRows() if self.model.has_fast_estimate else None
+            offered = self.simulate_mix(sold, lambda share: report_progress(share / 2), rows)
+            predicted = self.simulate_mix(profiles, lambda x: report_progress((1 + x) / 2), rows)
         else:
             predicted = offered = self.simulate_mix(profiles, report_progress)
         if sold:
@@ -79,7 +81,10 @@ class SimulatedValuator:
         return self._add_prediction(valuation, predicted, profiles)
 
     def simulate_mix(
-        self, profiles: Sequence[SellerProfile], report_progress: Callable[[float], None]
+        self,
+        profiles: Sequence[SellerProfile],
+        report_progress: Callable[[float], None],
+        drawn_rows: DrawnRows | None = None,
     ) -> Estimate:
         """Return the unrounded gain over `model` trained on the buyer's rows alone."""
         session, model = self.valuator.session, self.model
@@ -92,6 +97,7 @@ class SimulatedValuator:
                 profiles,
                 self._generator,
                 is_corrected=self.model.has_fast_estimate,
+                drawn_rows=drawn_rows,
                 report_progress=lambda share: report_progress(start + share * (end - start)),
             )
 

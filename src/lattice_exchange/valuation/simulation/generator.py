@@ -1,7 +1,7 @@
 """Draws a sample of each seller's table, and conditions it on the seller's evidence."""
 
 from collections.abc import Callable, Iterator
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import compress
 from typing import NamedTuple
 
@@ -56,15 +56,25 @@ class TableGenerator:
         self._sellers: dict[str, SellerModel] = {}
 
     def draw_tables(
-        self, mix: Mix, sample_share: float, rng: np.random.Generator
+        self,
+        mix: Mix,
+        sample_share: float,
+        rng: np.random.Generator,
+        samplers: dict[bool, RowSampler],
     ) -> Iterator[tuple[SellerModel, DrawnTable]]:
-        """Yield `sample_share` of the rows of each seller of `mix`, in its order."""
-        sellers = list(map(self._get_seller_model, mix.profiles))
-        transport = self._compute_transport(sellers, mix.seller_masses)
+        """Yield `sample_share` of the rows of each seller of `mix`, in its order.
+
+        Args:
+            samplers: Those of an earlier mix, by whether they have a transport. New ones are added.
+        """
+        sellers, transport = list(map(self._get_seller_model, mix.profiles)), None
+        if True not in samplers:
+            transport = self._compute_transport(sellers, mix.seller_masses)
         # Only the tables with a mixture are transported to the covariance of the mixtures.
-        is_transported = [bool(seller.mixture) and transport is not None for seller in sellers]
-        create_sampler = partial(RowSampler, self._public, rng=rng)
-        samplers = {x: create_sampler(transport if x else None) for x in sorted({*is_transported})}
+        has_transport = transport is not None or True in samplers
+        is_transported = [bool(seller.mixture) and has_transport for seller in sellers]
+        for key in sorted({*is_transported} - samplers.keys()):
+            samplers[key] = RowSampler(self._public, transport if key else None, rng)
         sizes = sample_share * mix.row_counts
         group_count = max(int(sizes.sum() / _GROUP_ROW_COUNT), 1)
         groups = ((np.cumsum(sizes) - sizes / 2) / sizes.sum() * group_count).astype(int)

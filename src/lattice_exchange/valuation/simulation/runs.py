@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -18,7 +18,7 @@ from lattice_exchange.valuation.simulation.pilot_labels import (
     read_accuracy,
 )
 from lattice_exchange.valuation.simulation.public_rows import PublicRows
-from lattice_exchange.valuation.simulation.sampler import DrawnTable
+from lattice_exchange.valuation.simulation.sampler import DrawnTable, RowSampler
 from lattice_exchange.valuation.simulation.task_rows import FeatureDecoder, sample_public_rows
 from lattice_exchange.valuation.simulation.training import get_row_limit, train_models
 from lattice_exchange.valuation.simulation.training_set import TrainingSet
@@ -101,16 +101,34 @@ class TaskRows:
         return cls(buyer, public, FeatureDecoder(public, features, scaler), groups)
 
 
+class _SellerSample(NamedTuple):
+    """The decoded rows of a drawn table. `labels` has its own, and those of `_apply_pilots`."""
+
+    share: float
+    features: FloatArray
+    labels: IntArray
+    checks: TableChecks
+
+
+@dataclass(frozen=True)
+class DrawnRows:
+    """What a simulation leaves to one of the same model on a mix with further sellers."""
+
+    samplers: dict[bool, RowSampler] = field(default_factory=dict)
+    samples: dict[str, _SellerSample] = field(default_factory=dict)
+
+
 def run_trainings(
     task_rows: TaskRows,
     model: ModelSpec,
     mix: Mix,
     generator: TableGenerator,
     *,
+    drawn_rows: DrawnRows | None = None,
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
 ) -> TrainingRuns:
-    """Draw a bounded sample of `mix`, and train `model` on it."""
+    """Draw a bounded sample of `mix`, and train `model` on it. It uses and fills `drawn_rows`."""
     rng, buyer, public = np.random.default_rng(seed), task_rows.buyer, task_rows.public
     width, is_relabelled = buyer.features.shape[1], model.kind == "mlp" and model.has_fast_estimate
     row_limit = get_row_limit(model, width, buyer.class_count)
@@ -121,15 +139,31 @@ def run_trainings(
     capacity = len(buyer.labels) + math.ceil(share * mix.seller_row_count) + len(mix.profiles)
     features, sizes = np.empty((capacity, width), np.float32), [len(buyer.labels)]
     features[: sizes[0]], labels, checks = buyer.features, [np.stack([buyer.labels] * 2)], []
-    for seller, table in generator.draw_tables(mix, share, rng):
-        table_checks, pilot_labels = _apply_pilots(
-            public.coordinates, seller, table, rng, is_relabelled=is_relabelled
-        )
-        task_rows.decoder.decode_table(table, rng, features[sum(sizes) :][: len(table.rows)])
-        sizes.append(len(table.rows))
-        labels.append(task_rows.class_groups[np.stack([table.labels, pilot_labels])])
-        checks.append(table_checks)
+    drawn_rows = drawn_rows or DrawnRows()
+    new_profiles = [x for x in mix.profiles if x.evidence_id not in drawn_rows.samples]
+    new_mix = Mix.from_profiles(new_profiles, mix.buyer_row_count) if drawn_rows.samples else mix
+    tables = generator.draw_tables(new_mix, share, rng, drawn_rows.samplers)
+    for profile in mix.profiles:
+        output = features[sum(sizes) :]
+        if sample := drawn_rows.samples.get(profile.evidence_id):
+            count = int(len(sample.features) * share / sample.share)
+            indices = np.sort(rng.permutation(len(sample.features))[:count])
+            sample.features.take(indices, axis=0, out=output[: len(indices)], mode="clip")
+            sample = sample._replace(labels=sample.labels[:, indices])
+        else:
+            seller, table = next(tables)
+            table_checks, pilot_labels = _apply_pilots(
+                public.coordinates, seller, table, rng, is_relabelled=is_relabelled
+            )
+            task_rows.decoder.decode_table(table, rng, output := output[: len(table.rows)])
+            table_labels = task_rows.class_groups[np.stack([table.labels, pilot_labels])]
+            sample = _SellerSample(share, output, table_labels, table_checks)
+            drawn_rows.samples[profile.evidence_id] = sample
+        sizes.append(sample.labels.shape[1])
+        labels.append(sample.labels)
+        checks.append(sample.checks)
         report_progress(0.4 * len(checks) / len(mix.profiles))
+    del tables  # It holds the last group's points.
     drawn_labels, pilot_labels = np.hstack(labels)
     masses = np.repeat(np.append(mix.buyer_mass, mix.seller_masses) / np.maximum(sizes, 1), sizes)
     rows = replace(buyer, features=features[: sum(sizes)], labels=drawn_labels, masses=masses)

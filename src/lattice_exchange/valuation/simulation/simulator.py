@@ -14,6 +14,7 @@ from lattice_exchange.valuation.simulation.generator import TableGenerator
 from lattice_exchange.valuation.simulation.measurements import measure_runs
 from lattice_exchange.valuation.simulation.runs import (
     PARTIAL_SHARE,
+    DrawnRows,
     ProgressReporter,
     TaskRows,
     run_trainings,
@@ -28,6 +29,7 @@ def simulate_mix(
     generator: TableGenerator,
     *,
     is_corrected: bool = True,
+    drawn_rows: DrawnRows | None = None,
     seed: int = 0,
     report_progress: ProgressReporter = lambda _: None,
 ) -> Estimate:
@@ -42,7 +44,13 @@ def simulate_mix(
     fast, task = session.estimate_mix(profiles, is_final=True), session.task
     mix = session.include_stored_rows(fast.mix)
     runs = run_trainings(
-        task_rows, model, mix, generator, seed=seed, report_progress=report_progress
+        task_rows,
+        model,
+        mix,
+        generator,
+        drawn_rows=drawn_rows,
+        seed=seed,
+        report_progress=report_progress,
     )
     scorer, baseline = task.scorer, task.baseline_score
     partial, whole = map(scorer.compute_score, (runs.partial, runs.whole))
