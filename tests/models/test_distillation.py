@@ -4,11 +4,15 @@ import numpy as np
 import pytest
 from sklearn.metrics.pairwise import cosine_similarity
 
+from lattice_exchange.models import distillation, mlp_training
 from lattice_exchange.models.distillation import Distiller
 from lattice_exchange.models.network import apply_layers
 
 
-def test_wide_student_agrees_with_its_teacher_on_new_rows():
+@pytest.mark.parametrize("max_float_width", [32, 0], ids=["float32", "8 bits"])
+def test_wide_student_agrees_with_its_teacher_on_new_rows(max_float_width, monkeypatch):
+    for module in (distillation, mlp_training):
+        monkeypatch.setattr(module, "MAX_FLOAT_WIDTH", max_float_width)
     rng = np.random.default_rng(0)
     teacher = [(rng.normal(size=x) / 8, np.zeros(x[1])) for x in ((32, 128), (128, 12))]
     scored, other, new = (rng.normal(size=(count, 32)) for count in (2_000, 500, 20_000))

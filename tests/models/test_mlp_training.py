@@ -1,4 +1,4 @@
-"""The 8-bit trainer against NumPy, with sizes that need padding and sizes that do not."""
+"""Both trainers against NumPy, with sizes that need padding and sizes that do not."""
 
 import os
 import subprocess
@@ -8,10 +8,12 @@ import zlib
 import numpy as np
 import pytest
 
+from lattice_exchange.models import mlp_training
 from lattice_exchange.models.clipping import TrainingRows, sum_clipped_gradients
 from lattice_exchange.models.compilation import HAS_512_BIT_REGISTERS
-from lattice_exchange.models.mlp_kernels import draw_row_weights
-from lattice_exchange.models.mlp_training import Targets, run_adam
+from lattice_exchange.models.integer_mlp_kernels import draw_row_weights
+from lattice_exchange.models.mlp_steps import Targets
+from lattice_exchange.models.mlp_training import run_adam
 from lattice_exchange.models.network import (
     Architecture,
     InputRows,
@@ -22,6 +24,12 @@ from lattice_exchange.models.network import (
 
 SIZES = [(1, 2, 2), (10, 6, 3), (64, 128, 8), (131, 70, 67), (20, 16, 200)]
 ROW_COUNT = 150
+
+
+@pytest.fixture(params=[False, True], ids=["float32", "8 bits"])
+def has_integers(request, monkeypatch):
+    monkeypatch.setattr(mlp_training, "MAX_FLOAT_WIDTH", 0 if request.param else 1_000)
+    return request.param
 
 
 def draw_problem(sizes):
@@ -40,7 +48,7 @@ def train_network(architecture, parameters, inputs, targets, batches, **options)
 
 
 @pytest.mark.parametrize("sizes", SIZES)
-def test_steps_follow_adam_on_the_numpy_gradient(sizes):
+def test_steps_follow_adam_on_the_numpy_gradient(sizes, has_integers):
     architecture, parameters, inputs, labels = draw_problem(sizes)
     rng, penalties = np.random.default_rng(1), np.full(len(parameters), 0.5)
     batches = [rng.integers(ROW_COUNT, size=size) for size in (130, 1, 64, 17, 130, 130)]
@@ -63,6 +71,8 @@ def test_steps_follow_adam_on_the_numpy_gradient(sizes):
         architecture, parameters, inputs, targets, batches, weight_penalty=20, bias_penalty=0.5
     )
 
+    if not has_integers:
+        np.testing.assert_allclose(trained, expected, atol=1e-4)
     # Rounding can change the sign of a small gradient, which Adam amplifies.
     layers = (split_layers(x, architecture) for x in (trained - expected, expected - parameters))
     for errors, changes in zip(*(sum(x, ()) for x in layers), strict=True):
@@ -70,6 +80,7 @@ def test_steps_follow_adam_on_the_numpy_gradient(sizes):
 
 
 @pytest.mark.parametrize("sizes", SIZES[2:])
+@pytest.mark.usefixtures("has_integers")
 def test_padding_does_not_help_to_fit_the_rows(sizes):
     architecture, parameters, inputs, labels = draw_problem(sizes)
     targets = Targets.from_labels(labels)
@@ -118,7 +129,7 @@ def compute_checksum():
     return zlib.crc32(trained.tobytes())
 
 
-def test_weights_do_not_depend_on_the_vector_width_or_on_the_kernel_cache(tmp_path):
+def test_8_bit_weights_do_not_depend_on_the_vector_width_or_on_the_kernel_cache(tmp_path):
     environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
     if HAS_512_BIT_REGISTERS:
         environment |= {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma"}

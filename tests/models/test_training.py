@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 
-from lattice_exchange.models import logistic, principal_axes
+from lattice_exchange.models import logistic, mlp_training, principal_axes
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
@@ -107,9 +107,12 @@ def test_logistic_fit_of_correlated_features_and_unequal_classes_needs_few_passe
     assert np.abs(probabilities.T - expected.predict_proba(features)).mean() < 1e-3
 
 
-@pytest.mark.parametrize("samples_rows", [False, True])
+@pytest.mark.parametrize(("max_float_width", "samples_rows"), [(10, False), (0, False), (0, True)])
 @pytest.mark.parametrize("l2_penalty", [1.0, 30.0])
-def test_mlp_differs_from_scikit_learn_about_as_much_as_another_seed(l2_penalty, samples_rows):
+def test_mlp_differs_from_scikit_learn_about_as_much_as_another_seed(
+    l2_penalty, max_float_width, samples_rows, monkeypatch
+):
+    monkeypatch.setattr(mlp_training, "MAX_FLOAT_WIDTH", max_float_width)
     (features, labels), (test_features, _) = draw_rows(1500, 4, 1), draw_rows(2000, 4, 2)
     architecture = Architecture(10, 32, 4)
     fits = [fit_mlp(features, labels, ModelSpec("mlp", 32, l2_penalty), None, s) for s in (0, 1)]

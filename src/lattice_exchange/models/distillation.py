@@ -14,7 +14,8 @@ from lattice_exchange.models.compilation import (
     pack_floats,
 )
 from lattice_exchange.models.evaluation import evaluate_network
-from lattice_exchange.models.mlp import BATCH_SIZE, refine_on_batches, train_on_batches
+from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.mlp_training import MAX_FLOAT_WIDTH
 from lattice_exchange.models.network import (
     Architecture,
     Layer,
@@ -120,16 +121,16 @@ class Distiller:
             learning_rate=learning_rate * (1 if earlier is None else _CONTINUATION_RATE_FACTOR),
             weight_decay=0.0,  # Decay would align the student's units with the teacher's.
         )
-        predictions, targets_of_sample = self._predict_synthetic_rows(parameters, architecture)
-        is_precise = np.mean(predictions != targets_of_sample.argmax(axis=0)) < _MAX_PRECISE_SHARE
-        if is_precise:
-            parameters = refine_on_batches(
+        if is_precise := self._needs_refinement(parameters, architecture):
+            parameters = train_on_batches(
                 parameters,
                 architecture,
                 inputs,
                 targets,
                 batches=batches[-_REFINEMENT_STEP_COUNT:],
                 learning_rate=_REFINEMENT_RATE_FACTOR * learning_rate,
+                weight_decay=0.0,
+                is_precise=True,
             )
         if self._private_units is not None:
             parameters = separate_units(
@@ -140,7 +141,7 @@ class Distiller:
                 private_units=self._private_units,
                 batches=batches,
                 learning_rate=learning_rate,
-                is_precise=bool(is_precise),
+                is_precise=is_precise,
             )
         self._students[hidden_units] = parameters
         (weights, biases), output_layer = split_layers(parameters, architecture)
@@ -161,6 +162,12 @@ class Distiller:
         losses = targets.max(axis=0) - targets[predictions, np.arange(len(labels))]
         weights = _compute_balancing_weights(labels, len(targets)) if self._is_balanced else None
         return 100 * float(np.average(losses, weights=weights))
+
+    def _needs_refinement(self, parameters: FloatArray, architecture: Architecture) -> bool:
+        if architecture.dimension <= MAX_FLOAT_WIDTH:
+            return False
+        predictions, targets = self._predict_synthetic_rows(parameters, architecture)
+        return bool(np.mean(predictions != targets.argmax(axis=0)) < _MAX_PRECISE_SHARE)
 
     def _predict_synthetic_rows(
         self, parameters: FloatArray, architecture: Architecture

@@ -4,17 +4,14 @@ import math
 
 import numpy as np
 
-from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, Adam, MomentDecays
-from lattice_exchange.models.mlp_training import Targets, run_adam
+from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, MomentDecays
+from lattice_exchange.models.mlp_steps import Targets
+from lattice_exchange.models.mlp_training import run_adam
 from lattice_exchange.models.network import (
     Architecture,
     apply_layers,
-    compute_activations,
-    compute_softmax,
     initialize_parameters,
-    propagate_errors,
     split_layers,
-    sum_layer_gradients,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
@@ -122,14 +119,16 @@ def train_on_batches(
     *,
     batches: IntArray,
     learning_rate: float,
-    weight_decay: float = 0.0,
+    weight_decay: float,
     moment_decays: MomentDecays = SHORT_MOMENT_DECAYS,
+    is_precise: bool = False,
 ) -> FloatArray:
     """Train an MLP by Adam under `compute_short_schedule`.
 
     Args:
         targets: Or the loss weight of each (class, row). A batch is divided by its total weight.
         batches: Row indices of shape (step_count, batch_size).
+        is_precise: See `run_adam`.
     """
     targets = targets if isinstance(targets, Targets) else Targets.from_masses(targets)
     batch_weight = float(targets.masses.sum(axis=1).take(batches).sum()) / len(batches)
@@ -143,31 +142,5 @@ def train_on_batches(
         weight_penalty=weight_decay * batch_weight,
         bias_penalty=weight_decay * batch_weight,
         moment_decays=moment_decays,
+        is_precise=is_precise,
     )
-
-
-def refine_on_batches(
-    initial_parameters: FloatArray,
-    architecture: Architecture,
-    inputs: FloatArray,
-    targets: FloatArray,
-    *,
-    batches: IntArray,
-    learning_rate: float,
-) -> FloatArray:
-    """Like `train_on_batches` without decay, but in float32, which is several times slower.
-
-    The 8-bit products cannot bring a student's logits within about 2% of a teacher's.
-    """
-    parameters = initial_parameters.astype(np.float32)
-    layers = split_layers(parameters, architecture)
-    optimizer = Adam(parameters, 0 * parameters, second_moment_decay=SHORT_MOMENT_DECAYS[1])
-    for batch, factor in zip(batches, compute_short_schedule(len(batches)), strict=True):
-        activations, masses = compute_activations(layers, inputs[batch]), targets[:, batch]
-        errors = (
-            compute_softmax(apply_layers(layers[1:], activations[1])) * masses.sum(axis=0) - masses
-        )
-        deltas = propagate_errors(layers, activations, errors.T / masses.sum())
-        gradient = sum_layer_gradients(architecture, activations, deltas)
-        optimizer.apply_gradient(gradient, factor * learning_rate)
-    return parameters

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from lattice_exchange.models.mlp import refine_on_batches, train_on_batches
+from lattice_exchange.models.mlp import train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
     apply_layers,
@@ -37,20 +37,21 @@ def separate_units(
     """Rotate the units that are close to a column of `private_units`, and retrain the network.
 
     Returns `parameters` if that would worsen the model, as when `private_units` are close to
-    every direction of a few features. The other arguments are those of `train_on_batches`,
-    or of `refine_on_batches` if `is_precise`.
+    every direction of a few features. The other arguments are those of `train_on_batches`.
     """
     directions, separated = _normalize_columns(private_units), parameters.copy()
     for index, rate_factor in enumerate(_RECOVERY_RATE_FACTORS):
         if not _rotate_units(split_layers(separated, architecture)[0][0], directions):
             break
-        separated = (refine_on_batches if is_precise else train_on_batches)(
+        separated = train_on_batches(
             separated,
             architecture,
             inputs,
             targets,
             batches=batches[index * _RECOVERY_STEP_COUNT :][:_RECOVERY_STEP_COUNT],
             learning_rate=rate_factor * learning_rate,
+            weight_decay=0.0,
+            is_precise=is_precise,
         )
     _rotate_units(split_layers(separated, architecture)[0][0], directions)
     row_indices = batches[-_LOSS_BATCH_COUNT:].ravel()

@@ -13,6 +13,7 @@ from lattice_exchange.exchange.market.worker_state import load_task
 from lattice_exchange.exchange.market_keys import MarketKeys
 from lattice_exchange.exchange.provisioning import NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring.lifecycle import open_node
+from lattice_exchange.exchange.workers.cache_files import read_object
 from lattice_exchange.migrations.store.runner import migrate_store
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
@@ -107,6 +108,25 @@ def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_ch
     is_trained, tasks = zip(*asyncio.run(create_tasks()), strict=True)
     assert is_trained == (True, False, True, True, True)
     np.testing.assert_equal(tasks[1], tasks[2])
+
+
+def test_other_model_on_the_same_rows_gets_the_earlier_searches(tmp_path):
+    async def count_trained_networks():
+        async with open_node_with_buyer(tmp_path) as node:
+            await node.tasks.create_task("buyer", REQUEST)
+            run_job, counts = node.workers.run_upload_job, {}
+
+            async def record_job(buyer_id, function, *arguments, **options):
+                result = await run_job(buyer_id, function, *arguments, **options)
+                if function.__name__ == "fit_model":
+                    counts[arguments[1][0].tuned_kind] = len(read_object(arguments[-1]))
+                return result
+
+            node.workers.run_upload_job = record_job
+            await node.tasks.create_task("buyer", replace(REQUEST, model=ModelSpec(l2_penalty=2.0)))
+            return counts
+
+    assert asyncio.run(count_trained_networks()) == {"logistic_regression": 0, None: 1}
 
 
 def test_stored_task_is_prepared_although_a_new_one_would_be_refused(tmp_path):

@@ -17,6 +17,7 @@ from functools import partial
 import msgspec
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.tasks.task_inputs import SplitRequest
 from lattice_exchange.exchange.tasks.task_store import StoredTask
 from lattice_exchange.exchange.workers.cache_files import (
     CacheDirectory,
@@ -54,19 +55,24 @@ class DerivedFiles:
         self._unpublished_networks: dict[str, CacheFile] = {}
 
     def publish_files(
-        self, task: StoredTask, training_hash: str, files: dict[str, CacheFile]
+        self, task: StoredTask, split: SplitRequest, files: dict[str, CacheFile]
     ) -> None:
         """Store the file `networks`, and optionally `task`, in the background."""
-        networks_key = self._build_networks_key(task.buyer_id, training_hash)
-        self._unpublished_networks[networks_key] = files["networks"]
-        group_id = task.group_ids[0]
+        hashes, group_id = (split.training_hash, split.rows_hash), task.group_ids[0]
+        networks_keys = [self._build_networks_key(task.buyer_id, x) for x in hashes]
+        self._unpublished_networks |= dict.fromkeys(networks_keys, files["networks"])
+
+        def forget_networks(_publication: object) -> None:
+            for key in networks_keys:
+                self._unpublished_networks.pop(key, None)
+
         publication = self._publications.start_task(
-            group_id, self._write_files, group_id, networks_key, files
+            group_id, self._write_files, group_id, networks_keys, files
         )
-        publication.add_done_callback(lambda _: self._unpublished_networks.pop(networks_key, None))
+        publication.add_done_callback(forget_networks)
 
     async def find_networks(self, buyer_id: str, training_hash: str) -> CacheFile | None:
-        """Return the networks of the buyer's latest task with `training_hash`, or None."""
+        """Return the networks of the buyer's latest task with a hash of `SplitRequest`, or None."""
         key = self._build_networks_key(buyer_id, training_hash)
         if (file := self._unpublished_networks.get(key)) is not None and file.exists():
             return file
@@ -97,7 +103,7 @@ class DerivedFiles:
         return NETWORKS_PREFIX + self._groups.storage_key.derive_label(buyer_id, training_hash)
 
     async def _write_files(
-        self, group_id: str, networks_key: str, files: dict[str, CacheFile]
+        self, group_id: str, networks_keys: list[str], files: dict[str, CacheFile]
     ) -> None:
         store, key = self._groups.store, await self._groups.get_key(group_id)
         listing = _Listing(compute_code_fingerprint(), f"cache-{secrets.token_hex(8)}", {})
@@ -113,7 +119,10 @@ class DerivedFiles:
         await store.put_many(
             [
                 Put(CACHE_PREFIX + group_id, msgspec.msgpack.encode(listing)),
-                Put(networks_key, group_id.encode(), store.read_time() + _NETWORKS_INDEX_SECONDS),
+                *(
+                    Put(x, group_id.encode(), store.read_time() + _NETWORKS_INDEX_SECONDS)
+                    for x in networks_keys
+                ),
             ]
         )
         if previous is not None:

@@ -164,7 +164,7 @@ class TaskCreator:
         stored = await self._commit_task(task, objects, split, upload)
         self.owners.claim_task((buyer_id, task_id))
         files = {"networks": networks_file}
-        self.preparer.derived_files.publish_files(stored, split.training_hash, files)
+        self.preparer.derived_files.publish_files(stored, split, files)
         return self.prepared_tasks.add_task(stored, task_file).task
 
     async def _complete_task(

@@ -32,6 +32,7 @@ class SplitRequest:
     Attributes:
         inline_chunks: The chunks of the features that arrived inside the request, by hash.
         training_hash: Equal for the requests that train the same networks.
+        rows_hash: Equal for those that differ only in their model, and so share some networks.
     """
 
     request: TaskRequest
@@ -39,17 +40,19 @@ class SplitRequest:
     encoded_request: bytes
     request_hash: str
     training_hash: str
+    rows_hash: str
 
     @classmethod
     def from_request(cls, request: TaskRequest) -> Self:
         """Split and hash `request`, which takes too long for an event loop."""
         request, inline_chunks = split_request(request)
         model = request.model.get_nearest_fast_model()
-        training = msgspec.msgpack.encode(
-            [request.train, request.label_groups, model, request.get_schema_version()]
+        rows = msgspec.msgpack.encode(
+            [request.train, request.label_groups, request.get_schema_version()]
         )
         encoded_request = encode_task_request(request)
-        hashes = (hashlib.sha256(content).hexdigest() for content in (encoded_request, training))
+        contents = encoded_request, rows + msgspec.msgpack.encode(model), rows
+        hashes = (hashlib.sha256(content).hexdigest() for content in contents)
         return cls(request, inline_chunks, encoded_request, *hashes)
 
     @property

@@ -1,9 +1,10 @@
 """The worker jobs that prepare a task."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
 from lattice_exchange.exchange.market.worker_state import (
     load_shared_object,
@@ -12,11 +13,14 @@ from lattice_exchange.exchange.tasks.task_validation import decode_task, validat
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.chunks import derive_task_id
-from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
+from lattice_exchange.valuation.tasks.baseline import Network, TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit
 from lattice_exchange.valuation.tasks.standardized_task import standardize_task
 from lattice_exchange.valuation.tasks.task import prepare_task, train_networks
 from lattice_exchange.valuation.types import TaskData
+
+# Each task stores its networks again, so a sweep over models must not accumulate them.
+_MAX_UNUSED_NETWORK_BYTES = 8 * 2**20
 
 
 @dataclass(frozen=True)
@@ -71,9 +75,15 @@ def write_standardized_task(upload: TaskUpload, rows_file: FilePath, is_new: boo
     return group_names
 
 
-def fit_model(rows_file: FilePath, fits: Sequence[TaskFit], networks_file: FilePath) -> None:
-    """Run one group of the task's fits, and write their `TrainedNetworks`."""
-    save_object(train_networks(load_object(rows_file), fits), networks_file)
+def fit_model(
+    rows_file: FilePath,
+    fits: Sequence[TaskFit],
+    known_file: FilePath | None,
+    networks_file: FilePath,
+) -> None:
+    """Run one group of the task's fits, and write the `TrainedNetworks` that `known_file` lacks."""
+    known_networks = load_object(known_file) if known_file else None
+    save_object(train_networks(load_object(rows_file), fits, known_networks), networks_file)
 
 
 def write_task(
@@ -83,9 +93,23 @@ def write_task(
     task_file: FilePath,
     networks_file: FilePath,
 ) -> None:
-    """Prepare the task, training only the networks that `trained_files` lack. Write them all."""
-    parts: list[TrainedNetworks] = list(map(load_object, trained_files))
-    networks = {key: network for part in parts for key, network in part.items()}
+    """Prepare the task, training only the networks that `trained_files` lack.
+
+    `networks_file` gets the task's networks, and the most recent of earlier tasks.
+    """
+    networks = _RecordedNetworks(x for file in trained_files for x in load_object(file).items())
     context = load_shared_object(context_file)
     save_object(prepare_task(context, load_object(rows_file), networks=networks), task_file)
-    save_object(networks, networks_file)
+    unused = [item for item in networks.items() if item[0] not in networks.used_networks]
+    byte_counts = np.cumsum([parameters.nbytes for _, (_, parameters) in reversed(unused)])
+    dropped_count = np.count_nonzero(byte_counts > _MAX_UNUSED_NETWORK_BYTES)
+    save_object(dict(unused[dropped_count:]) | networks.used_networks, networks_file)
+
+
+class _RecordedNetworks(TrainedNetworks):
+    def __init__(self, items: Iterable[tuple[Hashable, Network]]) -> None:
+        super().__init__(items)
+        self.used_networks: TrainedNetworks = {}
+
+    def __getitem__(self, key: Hashable) -> Network:
+        return self.used_networks.setdefault(key, super().__getitem__(key))

@@ -1,4 +1,4 @@
-"""Prepares tasks in the workers. Tasks with the same training rows and model train only once."""
+"""Prepares tasks in the workers. Tasks with the same training rows share their networks."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -67,11 +67,13 @@ class Preparation:
         else:
             model = self._split.request.model.get_nearest_fast_model()
             groups = group_task_fits(model, upload.input_width)
-            trained_files = [allocate_file("networks") for _ in groups]
+            known_file = await lookup(self._buyer_id, self._split.rows_hash)
+            new_files = [allocate_file("networks") for _ in groups]
             await gather_or_cancel(
-                self._run_job(fit_model, self._rows_file, fits, file)
-                for fits, file in zip(groups, trained_files, strict=True)
+                self._run_job(fit_model, self._rows_file, fits, known_file, file)
+                for fits, file in zip(groups, new_files, strict=True)
             )
+            trained_files = [known_file, *new_files] if known_file else new_files
         task_file, networks_file = allocate_file("task"), allocate_file("networks")
         await self._run_job(
             write_task,

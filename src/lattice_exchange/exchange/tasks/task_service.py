@@ -195,5 +195,5 @@ class TaskService:
                 task_file, networks_file = await preparation.train_task(standardization)
         cached = self.prepared_tasks.add_task(task, task_file)
         files = {"networks": networks_file, "task": cached.file}
-        derived_files.publish_files(task, split.training_hash, files)
+        derived_files.publish_files(task, split, files)
         return cached

@@ -14,7 +14,7 @@ import numpy as np
 
 from lattice_exchange.models.evaluation import evaluate_network
 from lattice_exchange.models.mlp import train_on_batches
-from lattice_exchange.models.mlp_training import Targets
+from lattice_exchange.models.mlp_steps import Targets
 from lattice_exchange.models.network import (
     Architecture,
     initialize_parameters,

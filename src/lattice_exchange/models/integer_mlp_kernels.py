@@ -1,4 +1,4 @@
-"""The compiled parts of an MLP's training step, between its 8-bit products (see `mlp_training`).
+"""The compiled parts of an MLP's training step, between its 8-bit products (see `integer_mlp`).
 
 Every sum is of integers or has a fixed order, so the results do not depend on the vector width.
 Unit counts are multiples of 64, and class and row capacities are multiples of `TILE_SIZE`.

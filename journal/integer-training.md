@@ -1,0 +1,1 @@
+# New tasks with 8-bit products
