@@ -29,6 +29,11 @@ def draw_rows(row_count, seed, shares=(1 / 12,) * 12, width=400, separation=0.12
     return (rng.normal(size=(row_count, width)) + means[labels]).astype(np.float32), labels
 
 
+@pytest.fixture(autouse=True)
+def store_float16_scores(monkeypatch):
+    monkeypatch.setattr("lattice_exchange.valuation.tasks.scaler._MIN_HALF_VALUE_COUNT", 2**22)
+
+
 @pytest.fixture(scope="module")
 def context():
     reference = draw_rows(1_500, 1)

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.optimize import minimize
-from scipy.special import xlogy
 
 from lattice_exchange.models.compilation import (
     Indices,
@@ -64,8 +63,6 @@ _MIN_INTEGER_CLASS_COUNT, _MIN_INTEGER_PRODUCT_COUNT, _MAX_NOISE_SHARE = 6, 2**2
 _INTEGER_LOSS_TOLERANCE, _MAX_ROUGH_ITERATION_COUNT = 1e-4, 80
 # Wide rows have far more curvature along the gradient than the Kronecker factors predict.
 _FIRST_ROUGH_STEP_SIZE = 0.4
-# If the biases alone come within this factor of `_compute_min_loss`, the rows are separable.
-_MAX_SEPARABLE_LOSS_RATIO = 6.0
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -259,7 +256,7 @@ class LogisticTrainer:
             penalty /= max(excess, 1)
         min_loss = self._compute_min_loss(penalty)
         fit = _Fit(self._fit_biases(row_weights), has_converged=False, loss=0.0)
-        if self._compute_prior_loss(row_weights) > _MAX_SEPARABLE_LOSS_RATIO * min_loss:
+        if not (min_loss and self._is_likely_separable()):
             fit = self._fit_exactly(penalty, row_weights, fit.weights, min_loss)
         if fit.has_converged and fit.loss >= min_loss:
             return fit.weights
@@ -331,9 +328,10 @@ class LogisticTrainer:
         axes = PrincipalAxes.from_rows(self._features)
         return self._fit_whitened(objective, axes, fit.weights, _LOSS_TOLERANCE, min_loss)
 
-    def _compute_prior_loss(self, row_weights: FloatArray | None) -> float:
-        masses = np.bincount(self._labels, row_weights)
-        return -float(xlogy(masses, masses / masses.sum()).sum())
+    def _is_likely_separable(self) -> bool:
+        """Return whether the rows outside the largest class are few for the free parameters."""
+        row_count = len(self._labels) - np.bincount(self._labels).max()
+        return bool(2 * row_count < (self._class_count - 1) * self._features.shape[1])
 
     def _has_class_prior(self, row_weights: FloatArray | None) -> bool:
         """Return whether the classes' masses differ enough to exceed scikit-learn's tolerance."""

@@ -22,7 +22,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 # Beside a standardized feature this large, float32 rounding hides all the others.
 _MAX_STANDARDIZED_MAGNITUDE = 1e6
 # Rounding to float16 moves a score by 0.02%, and halves a large task's memory and files.
-_MIN_HALF_VALUE_COUNT = 2**22
+_MIN_HALF_VALUE_COUNT = 2**25
 
 
 @dataclass(frozen=True)
