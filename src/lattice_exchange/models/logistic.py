@@ -59,8 +59,8 @@ _MIN_EARLY_STOP_EXCESS = 0.01
 _MAX_FOLLOWED_EXCESS = 100.0
 # From these sizes on, `IntegerLoss` is faster. Its noise may be this share of an axis's variance.
 _MIN_INTEGER_CLASS_COUNT, _MIN_INTEGER_PRODUCT_COUNT, _MAX_NOISE_SHARE = 6, 2**24, 0.05
-# An exact fit continues in float32 from here, and with precise axes after this many iterations.
-_INTEGER_LOSS_TOLERANCE, _MAX_ROUGH_ITERATION_COUNT = 1e-4, 80
+# An exact fit continues in float32 from here.
+_INTEGER_LOSS_TOLERANCE = 1e-4
 # Wide rows have far more curvature along the gradient than the Kronecker factors predict.
 _FIRST_ROUGH_STEP_SIZE = 0.4
 
@@ -286,6 +286,10 @@ class LogisticTrainer:
         return self._fit_whitened(objective, self.axes, weights, loss_tolerance).weights
 
     @cached_property
+    def _precise_axes(self) -> PrincipalAxes:
+        return PrincipalAxes.from_rows(self._features) if self.axes.is_rough else self.axes
+
+    @cached_property
     def _integer_loss(self) -> IntegerLoss | None:
         if (
             not self.axes.is_rough
@@ -312,21 +316,17 @@ class LogisticTrainer:
         min_loss: float = 0.0,
     ) -> _Fit:
         """Reach `_LOSS_TOLERANCE` on the float32 rows, or an objective below `min_loss`."""
-        history = _History(maxlen=_HISTORY_LENGTH)
+        axes, history = self._precise_axes, _History(maxlen=_HISTORY_LENGTH)
         if self._integer_loss is not None:
             objective = self._build_objective(penalty, row_weights, self._integer_loss)
             fit = self._fit_whitened(
-                objective, self.axes, weights, _INTEGER_LOSS_TOLERANCE, min_loss, history
+                objective, axes, weights, _INTEGER_LOSS_TOLERANCE, min_loss, history
             )
             if fit.loss < min_loss:
                 return fit._replace(has_converged=False)
             weights = fit.weights
         objective = self._build_objective(penalty, row_weights)
-        fit = self._fit_whitened(objective, self.axes, weights, _LOSS_TOLERANCE, min_loss, history)
-        if fit.has_converged or fit.loss < min_loss or not self.axes.is_rough:
-            return fit
-        axes = PrincipalAxes.from_rows(self._features)
-        return self._fit_whitened(objective, axes, fit.weights, _LOSS_TOLERANCE, min_loss)
+        return self._fit_whitened(objective, axes, weights, _LOSS_TOLERANCE, min_loss, history)
 
     def _is_likely_separable(self) -> bool:
         """Return whether the rows outside the largest class are few for the free parameters."""
@@ -422,9 +422,7 @@ class LogisticTrainer:
         weights, loss, gradient = objective.evaluate_weights(weights)
         gradient, has_converged = axes.convert_gradient(gradient), False
         history = _History(maxlen=_HISTORY_LENGTH) if history is None else history
-        for iteration in range(
-            _MAX_ROUGH_ITERATION_COUNT if axes.is_rough else _MAX_ITERATION_COUNT
-        ):
+        for iteration in range(_MAX_ITERATION_COUNT):
             if iteration.bit_count() <= 1:
                 products = objective.sum_probability_products().astype(float)
                 hessian = _Hessian.from_products(products, axes, objective.penalty)

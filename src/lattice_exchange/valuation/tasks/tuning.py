@@ -28,8 +28,6 @@ from lattice_exchange.valuation.tasks.baseline import FreeModel, FreeRows, Netwo
 _L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
 _INITIAL_LOGISTIC_INDEX, _INITIAL_MLP_INDEX = _L2_PENALTIES.index(100), _L2_PENALTIES.index(30)
 _CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
-# A strong penalty converges first, and a fit from there stops on the side of less overfitting.
-_FIRST_FIT_INDEX = _INITIAL_LOGISTIC_INDEX + 1
 # In nats for each parameter, or each informative row if those are fewer. Overfitting costs 0.5.
 _LOSS_TOLERANCE, _LARGE_LOSS_TOLERANCE = 2e-4, 1e-2
 _SUBSPACE_DIMENSION = 128
@@ -98,11 +96,13 @@ def _compute_prior_offsets(rows: FreeRows, exponent_change: float) -> FloatArray
 
 
 def _fit_logistic_model(rows: FreeRows, index: int, exponent: float) -> Network:
-    """Start from the adjacent candidate that is nearer to `_FIRST_FIT_INDEX`."""
+    """Start from the adjacent candidate that is nearer to the only one without a start."""
     initial_exponent = _get_initial_exponent(rows)
+    # A fit from a stronger penalty that stops early does so on the side of less overfitting.
+    first_index = _INITIAL_LOGISTIC_INDEX + rows.is_large
 
     def train_network() -> Network:
-        initial_weights, offset = None, int(np.sign(_FIRST_FIT_INDEX - index))
+        initial_weights, offset = None, int(np.sign(first_index - index))
         if offset or exponent != initial_exponent:
             adjacent_index = index + offset if exponent == initial_exponent else index
             architecture, parameters = _fit_logistic_model(rows, adjacent_index, initial_exponent)
