@@ -63,6 +63,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [The MLP surrogate](mlp-surrogate.md)
 - [Compiled MLP training, and the cost of a new task](mlp-training.md)
 - [The cost of new training rows](task-cost.md)
+- [New tasks with 8-bit products](integer-training.md)
 - [MongoDB 7.0 or 8.0](mongodb-version.md)
 - [Floods, bursts and overload](overload.md)
 - [A lost site, the backlog of an overload, and slow settlements](failover-and-recovery.md)

@@ -93,3 +93,21 @@ correction for them. The synthetic markets' results above suggest that a refit c
 
 **Autogroup scheduling** is unchanged. Idle workers in a session of their own, with the lowest autogroup priority, would yield to every process of the machine.
 They would also starve whenever anything else keeps it busy, as the parallel tests do, and the local cluster finds a node's processes by its session. It was not built.
+
+## With 8-bit products
+
+The aim was half of release 0.5.0's cost. **It was met for logistic regression with 60 classes, and missed otherwise.** `benchmarks/new_tasks/simulations.py` ran once with each release,
+on the same evidence and seed 2 of the workloads' markets. Errors are against training on the real tables, for the named and the sold mix.
+
+| 0.5.0; now | CPU s a quote | MAE, points | Gains |
+| --- | --- | --- | ---: |
+| `wide`, logistic | 2.12; 1.73 | 1.78; 1.88 | 18 |
+| `wide`, MLP | 5.49; 3.18 | 2.17; 2.01 | 18 |
+| `diagnosis`, logistic | 13.7; 5.8 | 3.34; 2.46 | 12 |
+| `diagnosis`, MLP | 7.7; 4.5 | 4.32; 4.41 | 12 |
+
+The trainers are those of [new tasks](integer-training.md). The sold mix is simulated first, so no unsold seller changes its gain. The named mix then samples those rows,
+and draws only its other sellers, with the same transport. That saves the fixed part of a second draw, which took 0.5 s at 768 features and 0.9 s at 1,024.
+
+Drawing is now most of a logistic quote: 1.3 s for `wide` and 2.4 s for `diagnosis`, in dense float32 products and eigendecompositions, of which none takes over 0.3 s.
+A task's first simulation still takes 0.8 or 1.5 s more. A further cut needs fewer rows or trainings, and so a new correction.

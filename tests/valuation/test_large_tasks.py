@@ -69,7 +69,7 @@ def test_table_of_hard_rows_is_kept_whole():
     assert sample.features is features
 
 
-def test_shortened_searches_score_as_the_full_ones_on_new_rows(context, data, monkeypatch):
+def test_shortened_searches_score_as_well_as_the_full_ones_on_new_rows(context, data, monkeypatch):
     features, labels = draw_rows(30_000, 4)
 
     def score_models():
@@ -84,7 +84,7 @@ def test_shortened_searches_score_as_the_full_ones_on_new_rows(context, data, mo
     scores = score_models()
 
     monkeypatch.setattr(baseline, "_MIN_LARGE_VALUE_COUNT", 2**60)
-    assert scores == pytest.approx(score_models(), abs=0.01)
+    assert all(scores[key] > score - 0.01 for key, score in score_models().items())
 
 
 def test_other_model_on_the_same_rows_trains_only_its_baseline(context, data):

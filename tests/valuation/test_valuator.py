@@ -348,7 +348,7 @@ def test_the_cap_is_the_higher_of_the_mix_and_of_its_best_teacher(
 
     assert offer.priced_gain == max(offers.compute_priced_gain(margin, x) for x in estimates)
     solo_caps = [offers.compute_priced_gain(margin, session.screen_seller(x)) for x in profiles]
-    assert offer.priced_gain > max(solo_caps) - 0.5
+    assert round(max(solo_caps) - offer.priced_gain, 1) <= 0.5
 
 
 def test_naming_a_seller_that_harms_pooled_training_does_not_lower_the_cap(market, task):

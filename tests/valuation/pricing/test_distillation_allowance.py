@@ -46,7 +46,7 @@ def test_narrow_student_reaches_the_deliverable_gain(site_and_market, metric):
 
 def test_mean_gain_beyond_the_deliverable_gain_is_under_five_points(site_and_market):
     deliveries = [
-        deliver_models(*site_and_market, "balanced_accuracy", None, seed=seed) for seed in range(6)
+        deliver_models(*site_and_market, "balanced_accuracy", None, seed=seed) for seed in range(18)
     ]
 
     excess_gains = [model.gain - quote.deliverable_gain for quote, model in deliveries]
