@@ -196,6 +196,17 @@ async def test_cancelled_quote_is_abandoned_and_the_stream_continues(tmp_path):
         assert (get_task_id(await node.start_quote("next")), node.connection_count) == ("next", 1)
 
 
+async def test_quote_is_abandoned_at_its_timeout_although_its_caller_is_silent(tmp_path):
+    async with run_node(tmp_path) as node, node.open_stream() as stream:
+        request = {"request_id": 1, "body": {"task_id": "held"}, "timeout_seconds": 0.05}
+        await stream.send(json.dumps(request))
+
+        response = json.loads(await stream.recv())
+
+        assert (response["status"], response["body"]["code"]) == (503, "unavailable")
+        assert [node.events.get_nowait() for _ in range(2)] == ["started", "cancelled"]
+
+
 async def test_requests_of_a_silently_dropped_stream_are_repeated_on_a_new_one(tmp_path):
     async with run_node(tmp_path) as node:
         held = node.start_quote("held")

@@ -75,6 +75,11 @@ class NodeMetrics:
         self.worker_restarts = Counter(
             "lattice_worker_restarts", "Worker processes replaced.", registry=self.registry
         )
+        self.interrupted_jobs = Counter(
+            "lattice_interrupted_jobs",
+            "Valuations whose caller had left, and whose worker was replaced for a waiting job.",
+            registry=self.registry,
+        )
         self.queued_jobs = Gauge(
             "lattice_queued_jobs", "Jobs that wait for a worker.", registry=self.registry
         )

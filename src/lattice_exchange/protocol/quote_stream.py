@@ -18,12 +18,14 @@ class StreamRequest(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
         request_id: Numbers the requests of this stream.
         x_request_id: The header `X-Request-ID`.
         traceparent: The header of that name.
+        timeout_seconds: The header `Lattice-Timeout-Seconds`.
     """
 
     request_id: RequestId
     body: msgspec.Raw = msgspec.Raw()
     x_request_id: str = ""
     traceparent: str = ""
+    timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
 
 
 class StreamResponse(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import operator
 import os
 import signal
 import subprocess
@@ -18,7 +19,7 @@ import pytest
 from lattice_exchange.client.network.messages import RETRYABLE_CODES
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.workers import worker_process
+from lattice_exchange.exchange.workers import worker_pool, worker_process
 from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
@@ -64,6 +65,33 @@ def test_task_counts_as_valued_after_its_first_success():
         assert not pool.has_valued_task("other")
 
     run_with_pool(value_task)
+
+
+@pytest.mark.parametrize("has_waiting_job", [False, True])
+def test_abandoned_valuation_keeps_its_worker_only_while_no_job_waits(
+    tmp_path, monkeypatch, has_waiting_job
+):
+    async def abandon_job(pool):
+        pid = await pool.run_job(os.getpid)
+        script = f"touch started; until [ -e released ]; do sleep 0.05; done; touch {pid}"
+        run_script = partial(subprocess.run, script, shell=True, cwd=tmp_path)
+        call = asyncio.create_task(pool.run_for_buyer("buyer", "task", operator.call, run_script))
+        await asyncio.to_thread(wait_until, (tmp_path / "started").exists, "the job has started")
+        call.cancel()
+        try:
+            if has_waiting_job:
+                assert await pool.run_job(os.getpid) != pid
+            await asyncio.sleep(0.1)
+        finally:
+            (tmp_path / "released").touch()
+        await asyncio.to_thread(wait_until, (tmp_path / str(pid)).exists, "the script has ended")
+        monkeypatch.setattr(worker_pool, "_ABANDONED_JOB_SECONDS", 3_600)
+        await asyncio.sleep(0.1)
+
+        assert (await pool.run_job(os.getpid) != pid) == has_waiting_job
+
+    monkeypatch.setattr(worker_pool, "_ABANDONED_JOB_SECONDS", 0.01)
+    run_with_pool(abandon_job)
 
 
 def test_errors_propagate_and_the_worker_survives():

@@ -139,7 +139,7 @@ class ConnectionPool:
 
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
-                if result := await self._send_on_stream(api_url, request):
+                if result := await self._send_on_stream(api_url, request, timeout_seconds):
                     return result
                 async with (
                     self._use_session(key, reuse_connection) as session,
@@ -203,7 +203,9 @@ class ConnectionPool:
         self._closing_tasks.add(task)
         task.add_done_callback(self._closing_tasks.discard)
 
-    async def _send_on_stream(self, api_url: str, request: Request) -> Response | Failure | None:
+    async def _send_on_stream(
+        self, api_url: str, request: Request, timeout_seconds: float
+    ) -> Response | Failure | None:
         """Return None if `request` must use HTTP."""
         if request.route is not CREATE_QUOTE or get_loop_time() < self._stream_retry_times[api_url]:
             return None
@@ -216,7 +218,10 @@ class ConnectionPool:
             )
         try:
             response = await self._streams[api_url].request_quote(
-                request.content, request.request_id, request.trace_parent
+                request.content,
+                x_request_id=request.request_id,
+                traceparent=request.trace_parent,
+                timeout_seconds=max(timeout_seconds, 0.0),
             )
         except (aiohttp.WSServerHandshakeError, _UpgradeDroppedError):
             self._stream_retry_times[api_url] = get_loop_time() + _STREAM_RETRY_SECONDS

@@ -9,6 +9,7 @@ import asyncio
 import itertools
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, suppress
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -49,12 +50,13 @@ class QuoteStream:
         self._received_count = 0
         self._task: asyncio.Task[None] | None = None
 
-    async def request_quote(
-        self, body: bytes, x_request_id: str = "", trace_parent: str = ""
-    ) -> StreamResponse:
-        """Return the node's response, or raise what aiohttp has raised."""
+    async def request_quote(self, body: bytes, **headers: Any) -> StreamResponse:
+        """Return the node's response, or raise what aiohttp has raised.
+
+        `headers` are the optional fields of `StreamRequest`.
+        """
         request_id = next(self._request_ids)
-        request = StreamRequest(request_id, msgspec.Raw(body), x_request_id, trace_parent)
+        request = StreamRequest(request_id, msgspec.Raw(body), **headers)
         response: asyncio.Future[StreamResponse] = asyncio.get_running_loop().create_future()
         self._pending[request_id] = request, response
         self._send_queue.put_nowait(request)

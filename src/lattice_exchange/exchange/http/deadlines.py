@@ -5,7 +5,8 @@ would spend its time on results that nobody reads. Other requests always run to 
 """
 
 import asyncio
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 
 from litestar.types import ASGIApp, Receive, ReceiveMessage, Scope, Send
 
@@ -25,15 +26,24 @@ def cancel_abandoned_valuations(app: ASGIApp) -> ASGIApp:
             return await app(scope, receive, send)
         try:
             timeout_seconds = _parse_timeout(get_header(scope, TIMEOUT_HEADER))
-            async with asyncio.timeout(timeout_seconds) as deadline:
+            async with enforce_caller_timeout(timeout_seconds) as deadline:
                 await _run_while_connected(app, scope, receive, send, deadline)
         except LatticeError as error:
             await send_error_response(error, send)
-        except TimeoutError:
-            message = f"no result within the caller's {TIMEOUT_HEADER}"
-            await send_error_response(LatticeError(ErrorCode.UNAVAILABLE, message), send)
 
     return handle_request
+
+
+@asynccontextmanager
+async def enforce_caller_timeout(timeout_seconds: float | None) -> AsyncIterator[asyncio.Timeout]:
+    """Cancel the block after `timeout_seconds`, and then raise `unavailable`."""
+    try:
+        seconds = timeout_seconds and min(timeout_seconds, _MAX_TIMEOUT_SECONDS)
+        async with asyncio.timeout(seconds) as deadline:
+            yield deadline
+    except TimeoutError:
+        message = f"no result within the caller's {TIMEOUT_HEADER}"
+        raise LatticeError(ErrorCode.UNAVAILABLE, message) from None
 
 
 async def _run_while_connected(
@@ -65,7 +75,7 @@ def _parse_timeout(text: str) -> float | None:
         return None
     with suppress(ValueError):
         if (timeout_seconds := float(text)) >= 0:
-            return min(timeout_seconds, _MAX_TIMEOUT_SECONDS)
+            return timeout_seconds
     raise LatticeError(
         ErrorCode.INVALID_REQUEST, f"{TIMEOUT_HEADER} must be at least 0, got {text[:20]!r}"
     )

@@ -11,6 +11,7 @@ from litestar.types import ASGIApp, Receive, Scope, Send
 
 from lattice_exchange.exchange.http.buyer_routes import create_quote
 from lattice_exchange.exchange.http.connection import STREAM_REQUESTS_KEY
+from lattice_exchange.exchange.http.deadlines import enforce_caller_timeout
 from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.exchange.http.requests import authorize_key, decode_json_body, get_api_key
 from lattice_exchange.exchange.http.responses import (
@@ -96,7 +97,8 @@ class _QuoteStream:
             outcome.method, outcome.path_template = CREATE_QUOTE.method, CREATE_QUOTE.path
             set_request_attributes(party_id=self._buyer_id)
             try:
-                body = await self._create_quote(request, headers)
+                async with enforce_caller_timeout(request.timeout_seconds):
+                    body = await self._create_quote(request, headers)
             except Exception as exception:
                 error = convert_handler_error(exception, QUOTE_STREAM_PATH)
                 body, status = describe_error(error), get_http_status(error.code)

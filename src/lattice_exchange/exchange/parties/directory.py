@@ -54,7 +54,6 @@ LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
 # It has no content. Its revision changes with each revocation of an operator's key.
 _OPERATOR_REVOCATION_KEY = "directory/operator-revocation"
-_PARTY_CHANGE_PREFIX = "directory/party-change/"
 # The actions that have an entry under both prefixes.
 _LOGGED_ACTIONS = (
     "admit_party",
@@ -233,11 +232,6 @@ class Directory:
         document = await self._store.get_document(_OPERATOR_REVOCATION_KEY)
         await self.refresh_state()
         return {_OPERATOR_REVOCATION_KEY: document.revision if document else None}
-
-    async def read_party_condition(self, party_id: str) -> dict[str, str | None]:
-        """Return `expected_revisions` that the next change of a party or its keys ends."""
-        document = await self._store.get_document(key := _PARTY_CHANGE_PREFIX + party_id)
-        return {key: document.revision if document else None}
 
     async def require_majority(self, max_age_seconds: float = 0.0) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary.
@@ -634,8 +628,6 @@ class Directory:
         ]
         if any(x.action.action == "revoke_api_key" and x.party_id is None for x in entries):
             puts.append(Put(_OPERATOR_REVOCATION_KEY, b""))
-        party_ids = {x.party_id for x in entries if x.party_id is not None}
-        puts += [Put(_PARTY_CHANGE_PREFIX + party_id, b"") for party_id in party_ids]
         revision = await self._store.write_documents(
             puts, expected_revisions={_build_log_key(first_number): None}
         )

@@ -47,21 +47,3 @@ async def confirm_requesting_key(directory: Directory) -> None:
     elif not key.is_confirmed:
         await directory.authenticate_key_hash(key.key_hash)
         key.is_confirmed = True
-
-
-async def require_requesting_key(directory: Directory) -> None:
-    """Raise `unauthenticated` or `forbidden` if the bound key has lost its access."""
-    if (key_hash := get_requesting_key_hash()) is not None:
-        await directory.authenticate_key_hash(key_hash)
-
-
-async def read_key_condition(directory: Directory, buyer_id: str) -> dict[str, str | None]:
-    """Like `require_requesting_key`, and return the `expected_revisions` of a write.
-
-    They fail the write of a node that pauses until the key is revoked. Then call this again.
-    """
-    if get_requesting_key_hash() is None:
-        return {}
-    condition = await directory.read_party_condition(buyer_id)
-    await require_requesting_key(directory)
-    return condition

@@ -89,6 +89,8 @@ LARGE_UPLOAD_TIMEOUT_SECONDS = 7_200.0
 # The jobs on an upload cache no results, so their workers get the smallest cache.
 _UPLOAD_CACHED_ROW_COUNT = MIN_CACHED_ROW_COUNT
 _MAX_VALUED_TASK_COUNT = 4_096
+# A valuation whose caller has left may run this much longer. A new worker costs less than that.
+_ABANDONED_JOB_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
@@ -114,6 +116,8 @@ class _Call:
     queue_span: Span | None
     parent_span: Span | None
     exit_count: int = 0
+    running_worker: WorkerProcess | None = None
+    is_interrupted: bool = False
 
 
 class WorkerPool:
@@ -419,7 +423,25 @@ class WorkerPool:
         finally:
             timer.cancel()
             end_span(queue_span)
+            if outcome.cancelled() and kind in ("valuation", "bulk"):
+                self._schedule_interruption(call)
             self._scheduler.remove_job(job)
+
+    def _schedule_interruption(self, call: _Call) -> None:
+        """Kill the worker of an abandoned `call` if another job waits for one.
+
+        Otherwise the call finishes, so that a retry finds its results in the shared cache.
+        """
+
+        def interrupt_if_needed() -> None:
+            if call.running_worker is not None and self.count_queued_jobs():
+                call.is_interrupted = True
+                call.running_worker.stop()
+            else:
+                self._schedule_interruption(call)
+
+        if call.running_worker is not None:
+            asyncio.get_running_loop().call_later(_ABANDONED_JOB_SECONDS, interrupt_if_needed)
 
     def _shed_job(self, job: Job[_Call]) -> None:
         """Refuse a valuation that has waited too long, unless it is the buyer's only one.
@@ -503,7 +525,7 @@ class WorkerPool:
             try:
                 if not call.outcome.done():  # The caller of an interrupted job may have left.
                     end_span(call.queue_span)
-                    name = call.function.__name__
+                    name, call.running_worker = call.function.__name__, worker
                     with start_child_span(
                         call.parent_span, "worker.run", function=name, worker_index=worker_index
                     ):
@@ -512,6 +534,10 @@ class WorkerPool:
                 self._requeue_job(job)
                 return None
             except WorkerExitedError as error:
+                if call.is_interrupted:
+                    self._finish_job(job, None, started_at)
+                    self._metrics.interrupted_jobs.inc()
+                    return None
                 call.exit_count += 1
                 if (crash := _build_crash_error(error, call.function, call.exit_count)) is None:
                     return job
@@ -526,6 +552,8 @@ class WorkerPool:
                 outcome = LatticeError(
                     ErrorCode.INTERNAL_ERROR, "a worker call is not serializable"
                 )
+            finally:
+                call.running_worker = None
             self._finish_job(job, outcome, started_at)
             # An idle worker must not keep the cache files of its last job alive.
             job = None
