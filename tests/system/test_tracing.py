@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -168,6 +169,19 @@ def test_a_clinics_challenge_has_no_field_for_a_buyers_context():
     fields = "commitment_id", "audit_id", "seed", "segments"
 
     assert PossessionChallenge.__struct_fields__ == fields
+
+
+def test_quote_makes_one_read_and_one_write(cluster, operator, task):
+    owner_index = 1 - find_other_node_index(cluster, task)
+
+    def count_store_calls():
+        response = send_request(cluster, owner_index, "/v1/quotes", build_quote_request(task))
+        (trace,) = operator.find_traces(response.headers["X-Request-ID"]).traces
+        return Counter(span.name for span in trace.spans if span.kind == "remote")
+
+    # After a pause, a node also checks that the store has not been restored.
+    expected_counts = {"client.body": 1, "store.replica": 2, "store.write": 1}
+    wait_until(lambda: count_store_calls() == expected_counts, "two replicas get one query each")
 
 
 def test_error_of_the_sdk_leads_to_a_trace_without_the_requests_values(cluster, operator, task):

@@ -39,6 +39,7 @@ class LedgerReader:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._is_head_checked = False
+        self._head_without_holds: Document | None = None
         # The latest result, and the head row that preceded its read.
         self._undelivered: tuple[Document | None, list[Payment]] = (None, [])
 
@@ -102,7 +103,12 @@ class LedgerReader:
 
     async def list_held_payments(self) -> list[Payment]:
         """Return the payments that await settlement, oldest first."""
-        payments = await self._read_index(keys.HELD_PREFIX)
+        # Unlike a scan, the head's read makes the replicas write nothing. Each hold changes it.
+        head = await self._store.get_monotonic(keys.HEAD_KEY)
+        if head is not None and head == self._head_without_holds:
+            return []
+        if not (payments := await self._read_index(keys.HELD_PREFIX)):
+            self._head_without_holds = head
         return [payment for payment in payments if payment.status is PaymentStatus.HELD]
 
     async def list_undelivered_payments(self) -> list[Payment]:

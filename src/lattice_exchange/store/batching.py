@@ -64,7 +64,11 @@ class Batcher(Generic[RequestT, ResultT]):
                 ErrorCode.UNAVAILABLE, f"{self._max_queue_size} requests are waiting for the store"
             )
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append(_Item(request, future, get_current_span(), start_wait("store.queue")))
+        span = get_current_span()
+        if self._queue and self._queue[-1].parent_span is span:
+            self._queue.append(self._queue[-1]._replace(request=request, future=future))
+        else:
+            self._queue.append(_Item(request, future, span, start_wait("store.queue")))
         self._drain_tasks = [task for task in self._drain_tasks if not task.done()]
         if len(self._drain_tasks) < self._max_batch_count:
             self._drain_tasks.append(asyncio.create_task(self._drain_queue()))
@@ -89,12 +93,12 @@ class Batcher(Generic[RequestT, ResultT]):
             await asyncio.sleep(max(next_start_time - time.monotonic(), 0) if self._queue else 0)
 
     async def _process_batch(self, batch: list[_Item[RequestT, ResultT]]) -> None:
-        span = None
-        for item in batch:
-            if item.parent_span is not None:
+        span = previous_parent = None
+        for item in batch:  # The parts of one read are adjacent, and share their spans.
+            if item.parent_span is not None and item.parent_span is not previous_parent:
                 end_span(item.queue_span)
                 span = span or create_shared_span("store.batch", request_count=len(batch))
-                item.parent_span.add_child(span)
+                (previous_parent := item.parent_span).add_child(span)
         try:
             with SpanScope(span):
                 results = await self._process([item.request for item in batch])

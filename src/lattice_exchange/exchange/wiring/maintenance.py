@@ -8,8 +8,9 @@ from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.tasks.group_upkeep import REPAIR_INTERVAL_SECONDS
 from lattice_exchange.exchange.training import reservations, runner
 from lattice_exchange.exchange.wiring.settlement import SettlementServices
+from lattice_exchange.ledger.keys import HEAD_KEY
 from lattice_exchange.store import leases
-from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.store.base import Document, Fence, Store
 from lattice_exchange.store.groups.collection import COLLECTION_INTERVAL_SECONDS
 
 _PURGE_INTERVAL_SECONDS = 10.0
@@ -18,11 +19,16 @@ _PURGE_INTERVAL_SECONDS = 10.0
 async def run_maintenance(node: SettlementServices, _: Fence) -> None:
     """Complete the operator's changes, end reservations and purge, until cancelled."""
 
+    logged_head: Document | None = None
+
     async def release_reservations() -> None:
         await reservations.release_reservations(node.store, node.ledger, node.router)
 
     async def log_transfers() -> None:
-        await reconcile_transfer_log(node.store, node.directory)
+        nonlocal logged_head
+        if (head := await node.store.get_monotonic(HEAD_KEY)) != logged_head:
+            await reconcile_transfer_log(node.store, node.directory)
+            logged_head = head
 
     reconcile = node.suspensions.reconcile_suspensions
     await asyncio.gather(
