@@ -21,6 +21,12 @@ The last row used a few more markets, and the share in steps of a quarter. I had
 
 A class whose interval is over 40 points wide gets no point estimate, which affects about a fifth of the classes. For `sensitivity` no class gets one: the estimate's recalls are those of the largest probability, not of the threshold.
 
+## Held-out markets
+
+On 28 markets and 1,472 classes, the intervals held 89.6% of the time. Twelve of the 14 layouts had 86% or more, `small_clinics` 82%, and its variant with 1,024 features **55%**.
+There the estimate itself is too low for rare classes, by up to 75 points, also for classes that the sketch lists. Terms for the class's pooled rows, its rarity and a baseline near 0 each changed the
+cross-validated interval score by under 0.4, so none was added. The cause is the estimate of small classes.
+
 ## Limits
 
 - Errors of 50 to 70 points remain in a few classes with ordinary intervals. Under the layout `penalties`, a model with nearly the same terms covered only 53%.
