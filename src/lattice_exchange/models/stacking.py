@@ -68,11 +68,13 @@ def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
 
     Args:
         offsets: Shape (class_count, row_count), as each of `sources` has.
-        labels: In increasing order, so that a regular subsample is stratified.
+        labels: In increasing order. Of many rows, the fit reads a case-control sample.
     """
-    rows = slice(None, None, -(-len(labels) // _MAX_ROW_COUNT))
-    offsets, labels = pack_floats(offsets[:, rows]), labels[rows].astype(np.int64)
-    stacked = pack_floats(np.asarray(sources)[:, :, rows])
+    offsets, stacked, labels = pack_floats(offsets), pack_floats(np.asarray(sources)), labels.astype(np.int64)
+    if len(labels) > _MAX_ROW_COUNT:
+        rows, log_rates = _sample_classes(labels, len(offsets))
+        offsets, stacked = offsets.take(rows, axis=1) + log_rates, stacked.take(rows, axis=2)
+        labels = labels[rows]
     row_scales = np.minimum(*map(_compute_row_scales, (offsets[None], stacked)))
     if row_scales.min() < 1:
         offsets, stacked = offsets * row_scales, stacked * row_scales
@@ -89,6 +91,21 @@ def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
         weight_freedom=float(freedoms[:source_count].sum()),
         intercept_freedom=float(freedoms[source_count:].sum()),
     )
+
+
+def _sample_classes(labels: IntArray, class_count: int) -> tuple[IntArray, FloatArray]:
+    """Return at most `_MAX_ROW_COUNT` rows, from which only the largest classes are thinned.
+
+    Adding the second result, the classes' log sampling rates, to the logits removes the sample's
+    bias (Prentice and Pyke, 1979).
+    """
+    counts = np.bincount(labels, minlength=class_count)
+    sizes = np.sort(counts)
+    limits = (_MAX_ROW_COUNT - np.cumsum(sizes) + sizes) // np.arange(class_count, 0, -1)
+    kept_counts, starts = np.minimum(counts, limits.max()), np.cumsum(counts) - counts
+    rows = [x + np.arange(z) * y // max(z, 1) for x, y, z in zip(starts, counts, kept_counts, strict=True)]
+    log_rates = np.log(np.maximum(kept_counts, 1) / np.maximum(counts, 1), dtype=np.float32)
+    return np.concatenate(rows), log_rates[:, None]
 
 
 def compute_expected_gain(
