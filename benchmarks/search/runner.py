@@ -44,6 +44,8 @@ _CACHE_BYTES = 512 << 20
 _MAX_SELLER_COUNT = 6
 # A curve's margin is the mean at these shares of the first search's price.
 _CURVE_SHARES = np.linspace(0.2, 1, 9)
+# It replaces the price of a first search that sells nothing.
+_DEFAULT_BUDGET_CENTS = 30_000
 _NAMED_SIZES = (1, 2, 3, 5, 8, 13, 21, 34)
 _OBJECTIVES = [*product(("accuracy", "balanced_accuracy", "auroc"), ("pooled", "optimized"))]
 
@@ -186,6 +188,7 @@ def iterate_requests(
     yield "cold search", partial(create_valuator(task).value_request, market, search, Tariff())
     best, valuator = reference["cold search"], create_valuator(task)
     value_request = partial(valuator.value_request, market, tariff=Tariff())
+    best.setdefault("budget_cents", best["price_cents"] or _DEFAULT_BUDGET_CENTS)
 
     def rank_market() -> Valuation:
         screening = replay.rank_market(valuator, market)
@@ -195,7 +198,7 @@ def iterate_requests(
         return valuator.rank_sellers(market, leader_ids[:1], Tariff())[0]
 
     def limit_budget(share: float) -> ValuationRequest:
-        return replace(search, budget_cents=round(share * best["price_cents"]))
+        return replace(search, budget_cents=round(share * best["budget_cents"]))
 
     def list_price_points() -> list[PricePoint]:
         return TargetSearch(valuator, market, search, Tariff(), {}, {}).list_price_points()
@@ -204,7 +207,9 @@ def iterate_requests(
     yield "first budget, 0.7", partial(value_request, limit_budget(0.7))
     yield "budget, 0.4", partial(value_request, limit_budget(0.4))
     yield "ample budget", partial(value_request, limit_budget(100))
-    target = Requirements((best["free_score"] + best["score"]) / 2 + 0.01)
+    target = Requirements(
+        best["free_score"] + max(best["score"] - best["free_score"], 1) / 2 + 0.01
+    )
     targets = TargetSearch(valuator, market, search, Tariff(), {}, {})
     yield "target", partial(targets.value_requirements, target)
     yield "curve", list_price_points
@@ -233,7 +238,7 @@ def run_task(arguments: argparse.Namespace, buyer_id: str, kind: str) -> list[di
         answer = answer_request()
         record = {"task": name, "kind": request_kind, "seconds": time.process_time() - started_at}
         if isinstance(answer, list):
-            budgets = _CURVE_SHARES * reference["cold search"]["price_cents"]
+            budgets = _CURVE_SHARES * reference["cold search"]["budget_cents"]
             mixes = ([[], *(x.seller_ids for x in answer if x.price_cents <= y)] for y in budgets)
             margins = [scorer.measure_margin([market.profiles[x] for x in y[-1]]) for y in mixes]
             record |= {"test_margin": float(np.mean(margins)), "points": list(map(astuple, answer))}

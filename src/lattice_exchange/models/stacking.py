@@ -61,19 +61,29 @@ class Stack:
         return logits
 
 
-def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
+def fit_stack(
+    offsets: FloatArray, sources: Sources, labels: IntArray, *, is_case_control: bool = True
+) -> Stack:
     """Fit `offsets + stack.combine_sources(sources)` by Newton's method with step halving.
 
     The log loss of one row is unbounded, so rows with extreme logits have a reduced influence.
 
     Args:
         offsets: Shape (class_count, row_count), as each of `sources` has.
-        labels: In increasing order. Of many rows, the fit reads a case-control sample.
+        labels: In increasing order.
+        is_case_control: Whether a sample of many rows thins only the largest classes, and not all.
     """
-    offsets, stacked, labels = pack_floats(offsets), pack_floats(np.asarray(sources)), labels.astype(np.int64)
+    offsets, stacked, labels = (
+        pack_floats(offsets),
+        pack_floats(np.asarray(sources)),
+        labels.astype(np.int64),
+    )
     if len(labels) > _MAX_ROW_COUNT:
-        rows, log_rates = _sample_classes(labels, len(offsets))
-        offsets, stacked = offsets.take(rows, axis=1) + log_rates, stacked.take(rows, axis=2)
+        rows: IntArray = np.arange(0, len(labels), -(-len(labels) // _MAX_ROW_COUNT))
+        if is_case_control:
+            rows, log_rates = _sample_classes(labels, len(offsets))
+            offsets = offsets + log_rates
+        offsets, stacked = offsets.take(rows, axis=1), stacked.take(rows, axis=2)
         labels = labels[rows]
     row_scales = np.minimum(*map(_compute_row_scales, (offsets[None], stacked)))
     if row_scales.min() < 1:
@@ -103,7 +113,10 @@ def _sample_classes(labels: IntArray, class_count: int) -> tuple[IntArray, Float
     sizes = np.sort(counts)
     limits = (_MAX_ROW_COUNT - np.cumsum(sizes) + sizes) // np.arange(class_count, 0, -1)
     kept_counts, starts = np.minimum(counts, limits.max()), np.cumsum(counts) - counts
-    rows = [x + np.arange(z) * y // max(z, 1) for x, y, z in zip(starts, counts, kept_counts, strict=True)]
+    rows = [
+        x + np.arange(z) * y // max(z, 1)
+        for x, y, z in zip(starts, counts, kept_counts, strict=True)
+    ]
     log_rates = np.log(np.maximum(kept_counts, 1) / np.maximum(counts, 1), dtype=np.float32)
     return np.concatenate(rows), log_rates[:, None]
 

@@ -5,11 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from lattice_exchange.exchange.settlement.model_selection import select_task_model
+from lattice_exchange.models import stacking
 from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.valuation.estimation import task_sample
 from lattice_exchange.valuation.estimation.task_sample import TaskSample
 from lattice_exchange.valuation.types import TaskData
-from lattice_exchange.valuation.valuator import Valuator
+from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION, Valuator
 from testing.in_process_market import GaussianClasses, InProcessMarket, measure_task_gain
 
 ROW_COUNT = 60_000
@@ -73,3 +75,35 @@ def test_interval_of_a_rare_class_holds_the_true_gain(market):
     assert true_gain > 5
     assert quote.gain_interval[0] < true_gain < quote.gain_interval[1]
     assert quote.predicted_gain == pytest.approx(true_gain, rel=0.3)
+
+
+def test_stack_of_a_rare_class_is_that_of_all_rows(monkeypatch):
+    random, labels = np.random.default_rng(0), np.repeat([0, 1], [120_000, 120])
+    sources = np.zeros((2, 2, len(labels)), np.float32)
+    sources[:, 1] = random.normal(size=(2, len(labels))) + np.outer([1.5, 0.5], labels)
+    offsets = np.broadcast_to(np.float32([[0], [-7]]), sources.shape[1:])
+
+    sampled = stacking.fit_stack(offsets, sources, labels)
+    monkeypatch.setattr(stacking, "_MAX_ROW_COUNT", len(labels))
+    expected = stacking.fit_stack(offsets, sources, labels)
+
+    np.testing.assert_allclose(sampled.weights, expected.weights, atol=0.08)
+    np.testing.assert_allclose(sampled.intercepts, expected.intercepts, atol=0.1)
+    assert sampled.loss_reduction == pytest.approx(expected.loss_reduction, rel=0.1)
+
+
+def test_quote_of_an_earlier_method_delivers_the_fusion_that_it_measured(market, monkeypatch):
+    valuator, profiles = market.create_valuator(RARE), market.snapshot.profiles
+
+    def deliver_gain(version):
+        arguments = market.context, RARE, valuator, profiles, []
+        return select_task_model(*arguments, estimator_version=version).gain
+
+    gains = list(map(deliver_gain, (ESTIMATOR_VERSION, "13-0a1b2c3d")))
+
+    expected_gain = valuator.session.fusion.fuse_sellers(profiles.values()).gain
+    regular_sample = np.arange(0, ROW_COUNT, 8), np.float32(0)
+    monkeypatch.setattr(stacking, "_sample_classes", lambda *_: regular_sample)
+    earlier = Valuator(valuator.session.task).session.fusion.fuse_sellers(profiles.values())
+    assert gains == pytest.approx([expected_gain, earlier.gain], abs=0.01)
+    assert abs(expected_gain - earlier.gain) > 0.05

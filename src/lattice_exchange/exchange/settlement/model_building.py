@@ -59,6 +59,7 @@ class ModelBuilder:
             await self._load_profiles(sellers, schema.version),
             Requirements.from_message(quote),
             quote.get_delivered_baseline_score(),
+            quote.estimator_version,
             await self.evidence.get_pilot_results(await self._list_job_ids(quote, sellers)),
         )
         label_names = task.get_label_names(schema.class_names)

@@ -14,6 +14,7 @@ from lattice_exchange.models.operating_point import compute_logit_shifts
 from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation.breakdown import DeliveredGains
+from lattice_exchange.valuation.estimation.constants import has_case_control_fusion
 from lattice_exchange.valuation.estimation.fusion import task_fusion
 from lattice_exchange.valuation.estimation.fusion.delivery import (
     build_delivered_model,
@@ -35,7 +36,7 @@ from lattice_exchange.valuation.pricing.requirements import (
 )
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData
-from lattice_exchange.valuation.valuator import Valuator
+from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION, Valuator
 
 # A job that lowers the summed validation loss by less than this may do so by chance.
 _MIN_JOB_LOSS_REDUCTION = 8.0
@@ -55,6 +56,7 @@ def select_model(
     profiles: Mapping[str, SellerProfile],
     requirements: Requirements,
     quoted_baseline_score: float,
+    estimator_version: str,
     job_results: list[PilotResult],
 ) -> tuple[ModelSource, float, tuple[Layer, ...], DeliveredGains]:
     """Return the result of `select_task_model`, with its gains by class and by subgroup.
@@ -65,7 +67,9 @@ def select_model(
     valuator = worker_state.load_valuator(task_file)
     context = worker_state.load_shared_object(upload.context_file)
     data = upload.decode_request()[0]
-    model = select_task_model(context, data, valuator, profiles, job_results, requirements)
+    model = select_task_model(
+        context, data, valuator, profiles, job_results, requirements, estimator_version
+    )
     breakdown, logits = valuator.breakdown, apply_layers(model.layers, sort_validation_rows(data))
     subset_gains = breakdown.describe_gains(breakdown.measure_gains(logits))
     baseline_score = valuator.session.task.baseline_score
@@ -86,6 +90,7 @@ def select_task_model(
     profiles: Mapping[str, SellerProfile],
     job_results: Sequence[PilotResult],
     requirements: Requirements = NO_REQUIREMENTS,
+    estimator_version: str = ESTIMATOR_VERSION,
 ) -> SelectedModel:
     """Return the best fusion of `profiles` and a job, unless a free model is as good.
 
@@ -93,7 +98,8 @@ def select_task_model(
     `requirements`, the result is the free one: a refund beside the sellers' model would reward
     requirements that are set to fail.
     """
-    fusion, task = valuator.session.fusion, valuator.session.task
+    task, is_case_control = valuator.session.task, has_case_control_fusion(estimator_version)
+    fusion = task_fusion.TaskFusion(task, valuator.session.cache, is_case_control=is_case_control)
     (_, quoted), *improved = _iterate_fusions(fusion, dict(profiles), job_results)
     keeps_gains = valuator.breakdown.build_gain_check(quoted)
 

@@ -16,7 +16,8 @@ from lattice_exchange.valuation.estimation.error_model import END_NAMES, ErrorMo
 from lattice_exchange.valuation.estimation.score_model import ScoreModel
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 13
+METHOD_VERSION = 14
+_FIRST_CASE_CONTROL_VERSION = 14
 """Increase it with any change to the code that changes estimates or needs new constants."""
 
 
@@ -47,6 +48,12 @@ class Constants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def estimator_version(self) -> str:
         """Changes with the method and with any constant."""
         return f"{self.manifest.method_version}-{self.manifest.digest[:8]}"
+
+
+def has_case_control_fusion(estimator_version: str) -> bool:
+    """Return the `is_case_control` of the fusion that a quote with `estimator_version` has sold."""
+    method = estimator_version.partition("-")[0]
+    return not method.isdigit() or int(method) >= _FIRST_CASE_CONTROL_VERSION
 
 
 def compute_digest(score_models: Mapping[ModelKind, ScoreModel], error_model: ErrorModel) -> str:

@@ -42,12 +42,18 @@ class FreeFit:
         class_counts: Shape (class_count, 1). The rows behind the models, which are never zero.
         log_priors: Shape (class_count, 1). Those of the validation rows. A class that every free
             model has counts as at least one row.
+        is_case_control: See `fit_stack`. It applies to every stack of the fusion.
     """
 
     class_masses: FloatArray
     class_counts: FloatArray
     log_priors: FloatArray
     stack: Stack
+    is_case_control: bool = True
+
+    def fit_stack(self, offsets: FloatArray, sources: FloatArray, labels: IntArray) -> Stack:
+        """Fit a further stack on the rows of this one."""
+        return fit_stack(offsets, sources, labels, is_case_control=self.is_case_control)
 
     def combine_models(self, logits: Sequence[FloatArray]) -> FloatArray:
         """Return the free logits: those of the stack, for classes of equal frequency."""
@@ -99,6 +105,8 @@ def fit_free_models(
     class_masses: FloatArray,
     class_counts: IntArray,
     labels: IntArray,
+    *,
+    is_case_control: bool = True,
 ) -> FreeFit:
     """Stack models with these `logits` on the validation rows. See `FreeFit`."""
     validation_counts = np.bincount(labels, minlength=len(class_counts))
@@ -106,8 +114,10 @@ def fit_free_models(
     log_priors = np.log(validation_counts + 0.1, dtype=np.float32)[:, None]
     class_masses = class_masses.astype(np.float32)
     sources = _build_free_sources(logits, class_masses)
-    stack = fit_stack(np.broadcast_to(log_priors, sources[0].shape), sources, labels)
-    return FreeFit(class_masses, class_counts.astype(np.float32)[:, None] + 0.5, log_priors, stack)
+    offsets = np.broadcast_to(log_priors, sources[0].shape)
+    stack = fit_stack(offsets, sources, labels, is_case_control=is_case_control)
+    counts = class_counts.astype(np.float32)[:, None] + 0.5
+    return FreeFit(class_masses, counts, log_priors, stack, is_case_control)
 
 
 def fit_seller_models(
@@ -125,11 +135,11 @@ def fit_seller_models(
         # An unsketched class has an unknown prior, which the penalized intercepts could not remove.
         means = rare_sources.mean(axis=2)
         rare_sources -= means[..., None]
-        stack = fit_stack(offsets, sources, labels)
+        stack = free.fit_stack(offsets, sources, labels)
         rare_sources += means[..., None]
         stack = replace(stack, intercepts=stack.intercepts - stack.weights[-len(means) :] @ means)
     else:
-        stack = fit_stack(offsets, sources, labels)
+        stack = free.fit_stack(offsets, sources, labels)
     fit = SellerFit(class_counts, stack)
     return fit, fit.convert_sources(free, sources)
 
@@ -157,7 +167,7 @@ def has_mostly_unsketched_gain(
         return False
     logits = compute_logits()
     sources = _build_seller_sources(free, free_logits, logits, fit.class_counts)
-    sketched = fit_stack(free_logits + free.log_priors, sources[: 2 + len(logits)], labels)
+    sketched = free.fit_stack(free_logits + free.log_priors, sources[: 2 + len(logits)], labels)
     reduction = fit.stack.loss_reduction - sketched.loss_reduction
     return reduction > max(sketched.loss_reduction, _MIN_LOSS_REDUCTION)
 
@@ -170,7 +180,7 @@ def measure_own_loss_reduction(
     That stack only rescales `free_logits`, which lowers the loss whatever the seller's records are.
     """
     sources = _build_seller_sources(free, free_logits, [], fit.class_counts)
-    rescaled = fit_stack(free_logits + free.log_priors, sources, labels)
+    rescaled = free.fit_stack(free_logits + free.log_priors, sources, labels)
     return fit.stack.loss_reduction - rescaled.loss_reduction
 
 
@@ -183,7 +193,7 @@ def fit_mix(
     sources[0] = free_logits
     for source, seller_terms in zip(sources[1:], terms, strict=True):
         np.multiply(seller_terms[:, :-1], variances, out=source)
-    return fit_stack(sources.sum(axis=0) + free.log_priors, sources, labels)
+    return free.fit_stack(sources.sum(axis=0) + free.log_priors, sources, labels)
 
 
 def combine_mix(

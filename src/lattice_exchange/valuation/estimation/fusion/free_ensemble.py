@@ -33,20 +33,27 @@ class FreeEnsemble:
     row_deviation: float
 
 
-def get_free_ensemble(task: PreparedTask, cache: ResultCache) -> FreeEnsemble:
+def get_free_ensemble(
+    task: PreparedTask, cache: ResultCache, *, is_case_control: bool = True
+) -> FreeEnsemble:
     """Return the cached result of `fit_free_ensemble`."""
-    key = task.model.kind, "ensemble"
-    return cache.get_or_compute(key, lambda: fit_free_ensemble(task), is_retained=True)
+    return cache.get_or_compute(
+        (task.model.kind, "ensemble"),
+        lambda: fit_free_ensemble(task, is_case_control=is_case_control),
+        is_retained=True,
+    )
 
 
-def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:
+def fit_free_ensemble(task: PreparedTask, *, is_case_control: bool = True) -> FreeEnsemble:
     """Stack `task.free_models` on the validation rows."""
     models, scorer = task.free_models, task.scorer
     counts = np.stack([model.class_counts for model in models])
     exponents = np.array([[model.spec.class_weight_exponent] for model in models])
     masses = counts * (counts.mean(axis=1, keepdims=True) / np.maximum(counts, 1)) ** exponents
     model_logits = [model.logits for model in models]
-    fit = fit_free_models(model_logits, masses, counts.max(axis=0), scorer.labels)
+    fit = fit_free_models(
+        model_logits, masses, counts.max(axis=0), scorer.labels, is_case_control=is_case_control
+    )
     logits, offsets = fit.combine_models(model_logits), fit.log_priors
     if scorer.metric == "balanced_accuracy":
         offsets = np.minimum(offsets, 0)  # Only a class that the buyer lacks has a negative entry.

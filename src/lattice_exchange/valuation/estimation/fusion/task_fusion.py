@@ -26,7 +26,7 @@ from lattice_exchange.valuation.estimation.fusion.free_ensemble import (
 from lattice_exchange.valuation.estimation.pilot_logits import evaluate_models
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots import fusion
-from lattice_exchange.valuation.result_cache import CacheKey, ResultCache, ValueT
+from lattice_exchange.valuation.result_cache import CacheKey, PrefixedCache, ResultCache, ValueT
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # The MLP pilots of further sellers are linearized, which bounds the cost of a distillation.
@@ -94,14 +94,17 @@ class TaskFusion:
     stack. `score_terms` is therefore a cheap proxy for searches and price splits.
     """
 
-    def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
-        self.task = task
-        self._cache = cache
+    def __init__(
+        self, task: PreparedTask, cache: ResultCache, *, is_case_control: bool = True
+    ) -> None:
+        """See `fit_stack` for `is_case_control`."""
+        self.task, self._is_case_control = task, is_case_control
+        self._cache = cache if is_case_control else PrefixedCache(cache, "regular_sample")
 
     @cached_property
     def ensemble(self) -> FreeEnsemble:
         """The stack of the task's free models."""
-        return get_free_ensemble(self.task, self._cache)
+        return get_free_ensemble(self.task, self._cache, is_case_control=self._is_case_control)
 
     @cached_property
     def free_terms(self) -> FloatArray:
@@ -269,7 +272,7 @@ class TaskFusion:
     def _linear_fusion(self) -> "TaskFusion":
         models = tuple(model for model in self.task.free_models if model.spec.kind != "mlp")
         task = replace(self.task, model=ModelSpec("logistic_regression"), free_models=models)
-        return TaskFusion(task, self._cache)
+        return TaskFusion(task, self._cache, is_case_control=self._is_case_control)
 
     def _estimate_distillation_loss(self, sources: Sequence[ModelSource], gain: float) -> float:
         linear, leaders = self._linear_fusion, self._rank_sources(sources)[:_LEADER_COUNT]
