@@ -103,9 +103,10 @@ class TaskSession:
         """Return those fields of `screen_seller`, which cost less."""
         return self._estimator.get_price_limit(self._build_solo_mix(profile))
 
-    def get_teacher_gain(self, profile: SellerProfile) -> float:
-        """Return a proxy for the gain of `screen_seller`, which trains no surrogate."""
-        return self._estimator.get_teacher_gain(self._build_solo_mix(profile))
+    def get_teacher_gain(self, *profiles: SellerProfile) -> float:
+        """Return a proxy for the screening gain under pooled weights, which trains no surrogate."""
+        mix = Mix.from_profiles(profiles, len(self.task.train.labels))
+        return self._estimator.get_teacher_gain(mix)
 
     def evaluate_seller(self, profile: SellerProfile) -> float:
         """Return `get_teacher_gain`, and cache the fusion's terms, which read the same logits."""

@@ -19,6 +19,10 @@ from lattice_exchange.valuation.estimation.breakdown import Breakdown
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.candidates import Candidates
 from lattice_exchange.valuation.pricing.credit import compute_price
+from lattice_exchange.valuation.pricing.members import (
+    remove_mislabelled_sellers,
+    select_useful_sellers,
+)
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, build_cache_key
 from lattice_exchange.valuation.pricing.proposals import MixProposer, SellerSet
 from lattice_exchange.valuation.pricing.requirements import (
@@ -27,7 +31,7 @@ from lattice_exchange.valuation.pricing.requirements import (
     compute_released_figures,
     compute_released_score,
 )
-from lattice_exchange.valuation.pricing.search import propose_pooled_leaders
+from lattice_exchange.valuation.pricing.search import propose_best_mixes, propose_pooled_leaders
 from lattice_exchange.valuation.pricing.selection_bias import estimate_selection_bias, score_halves
 from lattice_exchange.valuation.types import ValuationLine
 
@@ -101,7 +105,9 @@ class CandidateMixes:
         max_count = max(MAX_ENUMERATED_SELLER_COUNT, is_small * _MAX_SMALL_TASK_SELLER_COUNT)
         self._is_enumerated = len(self.seller_ids) <= max_count
         profiles = builder.get_profiles(self.seller_ids)
-        self._proposer = MixProposer(builder.session, filter(builder.can_join_mix, profiles))
+        self._proposer = MixProposer(
+            builder.session, remove_mislabelled_sellers(builder.session, profiles)
+        )
         self._mixes: dict[tuple[SellerSet, bool], list[CandidateMix]] = {}
         self._fused: dict[SellerSet, CandidateMix | None] = {}
         self._priced: dict[SellerSet, PricedMix | None] = {}
@@ -196,9 +202,11 @@ class CandidateMixes:
         leaders = MixProposer(
             builder.session, (proposer.profiles[x] for x in ranked_ids if x in self._leader_ids)
         )
-        selections = [leaders.select_forward(leaders.profiles, limit)]
+        selections = [propose_best_mixes(builder, leaders, limit)]
+        useful = select_useful_sellers(builder.session, [proposer.profiles[x] for x in ranked_ids])
+        useful_ids = [profile.seller_id for profile in useful]
         selections += (
-            proposer.select_forward(ranked_ids[round(share * len(ranked_ids)) :], limit)
+            proposer.select_forward(useful_ids[round(share * len(useful_ids)) :], limit)
             for share in _OMITTED_SHARES
         )
         if credited_ids := self._credited_ids.intersection(ranked_ids):

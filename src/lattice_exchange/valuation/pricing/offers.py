@@ -15,6 +15,7 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.class_agreement import measure_class_agreement
 from lattice_exchange.valuation.pricing.contributions import compute_contributions
 from lattice_exchange.valuation.pricing.credit import apply_credits
+from lattice_exchange.valuation.pricing.members import select_members
 from lattice_exchange.valuation.pricing.prices import (
     LineAmount,
     compute_line_amounts,
@@ -31,8 +32,6 @@ from lattice_exchange.valuation.types import Tariff, ValuationLine
 _MIN_PRICED_GAIN = 0.2
 # A higher share pays cheats and honest sellers more alike: see `python -m calibration.price_cap`.
 CAP_SHARE = 0.45
-# Of sellers with a lower `get_purity`, nine in ten harm pooled training.
-_MIN_PURITY = 0.5
 # In nats. Fitting a useless seller's models lowers the validation loss by about the first. A sale
 # needs the second beyond that, summed over its sellers (journal/bugs/chance-margins-are-sold.md).
 _CHANCE_LOSS_REDUCTION, _MIN_EXCESS_LOSS_REDUCTION = 2.0, 2.0
@@ -121,27 +120,15 @@ class OfferBuilder:
         key = ("list_price", build_cache_key(profiles), astuple(self.tariff))
         return self.session.cache.get_or_compute(key, compute_list_price)
 
-    def can_join_mix(self, profile: SellerProfile) -> bool:
-        """Return whether `profile` may be sold with others, whose estimate could hide its harm.
-
-        It may not if its audited class means show mostly wrong labels, and its teacher harms too.
-        """
-        session = self.session
-        return (
-            session.get_purity(profile) >= _MIN_PURITY
-            or session.get_teacher_gain(profile) > 0
-            or session.fusion.has_mostly_unsketched_gain(profile)
-        )
-
     def select_sellers(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the positive Shapley values of `profiles` by ID, if their margin is worth a sale.
 
-        It takes no estimate. The result is a fixed point: its sellers alone have the same shares.
+        The result is a fixed point: its sellers alone have the same shares.
         """
         players = sorted(profiles, key=lambda profile: profile.seller_id)
 
         def compute_shares() -> dict[str, float]:
-            eligible = players if len(players) == 1 else list(filter(self.can_join_mix, players))
+            eligible = players if len(players) == 1 else select_members(self.session, players)
             values = compute_contributions(self.session, eligible)
             if len(sold := [x for x in eligible if values[x.seller_id] > 0]) < len(players):
                 return self.select_sellers(sold)

@@ -4,6 +4,11 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from lattice_exchange.valuation.pricing.candidates import Candidates
+from lattice_exchange.valuation.pricing.members import (
+    remove_mislabelled_sellers,
+    select_members,
+    select_useful_sellers,
+)
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
 from lattice_exchange.valuation.pricing.proposals import (
     MixProposer,
@@ -42,8 +47,8 @@ def search_best_mix(
 ) -> SearchResult:
     """Return the first proposal that is sold. Usually that takes one estimate."""
     leaders = builder.get_profiles(candidates.leader_ids)
-    proposer = MixProposer(builder.session, filter(builder.can_join_mix, leaders))
-    steps = sort_proposals(proposer.select_forward(proposer.profiles, max_seller_count))
+    proposer = MixProposer(builder.session, remove_mislabelled_sellers(builder.session, leaders))
+    steps = sort_proposals(propose_best_mixes(builder, proposer, max_seller_count))
     singles, reasons = proposer.rank_sellers(), dict[str, str]()
 
     def iterate_mixes() -> Iterator[SellerSet]:
@@ -67,6 +72,18 @@ def search_best_mix(
     if 0 < len(shares) <= max_seller_count:
         return SearchResult(shares, _estimate_bias(builder, steps), {})
     return SearchResult({}, 0.0, reasons)
+
+
+def propose_best_mixes(
+    builder: OfferBuilder, proposer: MixProposer, max_seller_count: int
+) -> list[Proposal]:
+    """Select among all sellers or, if that mix would lose some, among those that help alone."""
+    steps = proposer.select_forward(proposer.profiles, max_seller_count)
+    profiles = builder.get_profiles(steps[-1].seller_ids if steps else [])
+    if len(select_members(builder.session, profiles)) == len(profiles):
+        return steps
+    useful = select_useful_sellers(builder.session, list(proposer.profiles.values()))
+    return proposer.select_forward((x.seller_id for x in useful), max_seller_count) or steps
 
 
 def propose_pooled_leaders(proposer: MixProposer, max_seller_count: int) -> list[Proposal]:
