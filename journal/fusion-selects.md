@@ -33,18 +33,23 @@ The estimate of each seller alone did three jobs. Two cheap measures of 512 sell
 
 | Job | Now |
 | --- | --- |
-| Keep a harmful table out of a mix, whose estimate would hide it | A seller with a purity under 0.5 and a negative teacher gain is sold only alone |
+| Keep a harmful table out of a mix, whose estimate would hide it | The teacher gain must be positive, after a shift that one estimate of the best teacher gives. With a purity under 0.5, it gets no shift |
 | Floor the cap at the best seller's | One estimate, of the best teacher, and only if the mix's cap binds |
 | Divide optimized weights | The teacher gains divide them |
 
 Optimized predictions were 5.32 and 8.18 with solo estimates, and **5.25 and 8.17** with teacher gains. Choosing the buyer's share by the teachers too gave 5.05 and 7.81,
-and a fixed share of 0.3 gave 4.56 and 6.86, so that still takes two to four predictions.
+and a fixed share of 0.3 gave 4.56 and 6.86, so the buyer's share needs more.
+For MLPs the teachers' choice lost only 0.03 and 0.10, and is kept. A logistic task climbs on its surrogate's uncorrected score, which lost 0.00 and 0.08.
+
+The first design tested only purity. Its named mixes were 0.04 to 0.1 points better, but the cheating benchmark showed the cost: a repeated record, poisoned pilots and borrowed pilots
+earned shares of honest mixes, of up to 9,100 cents, where the solo test had paid nothing. Their purity was 0.65 to 1, but their teacher gains were negative.
 
 ## Budgets
 
 The wrong guess was that a price follows the fused score. Under a binding budget, the cap lowered 56 to 73% of the prices of 0.5.0, by 0.9 to 2.5 points on average:
 the best affordable mix is one that delivers much and gains little in pooled training. That is why the prototype's bisection lost 0.4 points.
 So the candidates include forward selections without the best teachers, whose caps are low.
+With five of those alone, budgets of 70% lost 0.06 to 0.15 points, because they spent too little. A sixth and three disjoint selections made that -0.08 to +0.13, for 25 to 40% more time.
 
 Candidates are fixed before the budget is read, as [before](targets.md), so a budget reveals nothing new. Each has two lower bounds on its price: the reserve, and its best teacher's cap.
 A request prices candidates in the order of those bounds, until the rest cannot win.

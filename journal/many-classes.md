@@ -43,3 +43,9 @@ Other metrics keep the classes' shares, in 16,384 rows or as many as leave 400 o
 
 A sample of 8,192 balanced rows moved one prediction by 1.1 points, so that size was doubled. Sorting the rows by the baseline's confidence would lower the variance,
 but one row that another processor rounds differently would then shift the whole sample.
+
+## The stacks of a rare class
+
+Each stack of the fusion read every n-th of over 8,192 rows, which left about 8 positive rows of a `screening` task. A case-control sample keeps them all, at the same cost.
+On six such tasks, a search's margin on test rows went from 1.0 to 2.4 points (0.1 in 0.5.0), and a named mix's from 0.3 to 1.1.
+A quote of an earlier method is delivered with the earlier sample, since its score was measured with that.

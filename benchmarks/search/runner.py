@@ -17,7 +17,6 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import astuple
 
-from benchmarks.load import replay
 from lattice_exchange.exchange.workers import shared_cache
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import InputRows, apply_layers
@@ -31,7 +30,7 @@ from lattice_exchange.valuation.market.stored_counts import build_profile_with_c
 from lattice_exchange.valuation.market.table_cache import TABLE_CACHE
 from lattice_exchange.valuation.pilots.fusion import combine_mix
 from lattice_exchange.valuation.pricing.requirements import Requirements
-from lattice_exchange.valuation.pricing.screening import get_ranked_gain
+from lattice_exchange.valuation.pricing.screening import get_ranked_gain, screen_market
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.target_search import TargetSearch
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -178,7 +177,7 @@ def create_valuator(task) -> Valuator:
 
 def iterate_requests(
     task, market: Market, name: str, reference: dict[str, dict]
-) -> Iterator[tuple[str, Callable[[], Valuation | list[PricePoint]]]]:
+) -> Iterator[tuple[str, Callable[[], Valuation | list]]]:
     """Yield each request's kind and its function. A kind with `cold` has an empty cache.
 
     `reference` has answers by kind. The one of the first search sets the budgets and the target.
@@ -190,12 +189,13 @@ def iterate_requests(
     value_request = partial(valuator.value_request, market, tariff=Tariff())
     best.setdefault("budget_cents", best["price_cents"] or _DEFAULT_BUDGET_CENTS)
 
-    def rank_market() -> Valuation:
-        screening = replay.rank_market(valuator, market)
+    def rank_market() -> list[Valuation]:
+        screening = screen_market(valuator.session, market, seller_ids)
         leader_ids = screening.select_leaders(DEFAULT_EXACT_COUNT)
         for seller_id in set(screening.select_stored_sellers()) - set(leader_ids):
             get_ranked_gain(valuator.session, market.profiles[seller_id])
-        return valuator.rank_sellers(market, leader_ids[:1], Tariff())[0]
+        screening.approximate_gains()
+        return valuator.rank_sellers(market, leader_ids, Tariff())
 
     def limit_budget(share: float) -> ValuationRequest:
         return replace(search, budget_cents=round(share * best["budget_cents"]))
@@ -237,7 +237,12 @@ def run_task(arguments: argparse.Namespace, buyer_id: str, kind: str) -> list[di
         started_at = time.process_time()
         answer = answer_request()
         record = {"task": name, "kind": request_kind, "seconds": time.process_time() - started_at}
-        if isinstance(answer, list):
+        if request_kind == "ranking":  # Its figures are the means of the exact entries.
+            mixes = ([market.profiles[line.seller_id] for line in x.lines] for x in answer)
+            record["test_margin"] = float(np.mean([*map(scorer.measure_margin, mixes)]))
+            for field in ("price_cents", "predicted_gain"):
+                record[field] = float(np.mean([getattr(x, field) for x in answer]))
+        elif request_kind == "curve":
             budgets = _CURVE_SHARES * reference["cold search"]["budget_cents"]
             mixes = ([[], *(x.seller_ids for x in answer if x.price_cents <= y)] for y in budgets)
             margins = [scorer.measure_margin([market.profiles[x] for x in y[-1]]) for y in mixes]

@@ -40,9 +40,11 @@ MAX_ENUMERATED_SELLER_COUNT = 6
 # With up to this many validation rows times classes, this many sellers are still enumerated.
 _MAX_SMALL_LOGIT_COUNT, _MAX_SMALL_TASK_SELLER_COUNT = 50_000, 8
 # A mix costs at least the cap of its best teacher, so cheaper mixes omit these shares of the best.
-_OMITTED_SHARES = (0.15, 0.3, 0.45, 0.6, 0.75)
+_OMITTED_SHARES = (0.1, 0.2, 0.3, 0.45, 0.6, 0.75)
 # Of a forward selection's steps, those of these sizes and the last one are candidates.
-_SIZES = frozenset({1, 2, 3, 4, 6, 9, 14, 21, 32})
+_SIZES = frozenset({1, 2, 3, 4, 5, 6, 9, 14, 21, 32})
+# Further small mixes have no seller in common, and fill the gaps between the prices.
+_DISJOINT_SELECTION_COUNT, _DISJOINT_SIZE = 4, 4
 _SPREAD_SINGLE_COUNT = 12
 _EXTENSION_ROUND_COUNT, _EXTENSION_COUNT = 3, 3
 
@@ -209,6 +211,10 @@ class CandidateMixes:
             proposer.select_forward(useful_ids[round(share * len(useful_ids)) :], limit)
             for share in _OMITTED_SHARES
         )
+        for _ in range(_DISJOINT_SELECTION_COUNT):
+            steps = proposer.select_forward(useful_ids, min(limit, _DISJOINT_SIZE))
+            selections.append(steps)
+            useful_ids = [x for x in useful_ids if x not in steps[-1].seller_ids]
         if credited_ids := self._credited_ids.intersection(ranked_ids):
             yield credited_ids
             selections.append(proposer.select_forward(credited_ids, limit))

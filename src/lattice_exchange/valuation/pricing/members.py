@@ -12,8 +12,10 @@ from lattice_exchange.valuation.market.profile import SellerProfile
 
 # Of sellers with a lower `get_purity`, nine in ten harm pooled training.
 _MIN_PURITY = 0.5
-# Optimized weights rarely make a seller useful that loses more points than this when pooled.
-_MAX_REPAIRABLE_LOSS = 5.0
+# Optimized weights rarely make a seller useful whose teacher loses more points than this.
+_MAX_REPAIRABLE_LOSS = 10.0
+# A weaker teacher understates the gain of its seller by more than the best one does.
+_SHIFT_FACTOR = 1.5
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 
@@ -58,7 +60,7 @@ def select_useful_sellers(
     min_gain = 0.0 if session.task.weighting == "pooled" else -_MAX_REPAIRABLE_LOSS
     gains = list(map(session.evaluate_seller, profiles))
     if min(gains, default=1) <= min_gain:
-        min_gain -= _get_shift(session, profiles)
+        min_gain -= _SHIFT_FACTOR * _get_shift(session, profiles)
     return [
         profile
         for profile, gain in zip(profiles, gains, strict=True)
