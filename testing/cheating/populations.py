@@ -8,6 +8,8 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import Table, simulate_sketch
 from lattice_exchange.simulation.families import FAMILIES
+from lattice_exchange.valuation.market.copy_evidence import CopyEvidence
+from lattice_exchange.valuation.market.market import Copy, find_copy
 from lattice_exchange.valuation.market.profile_blocks import concatenate_fields
 from lattice_exchange.valuation.statistics.clones import are_copies
 from lattice_exchange.valuation.statistics.context import build_context
@@ -43,14 +45,15 @@ class Population:
         copy = jitter_copies(records, len(records.labels), jitter, self.random)
         return shift_records(copy, SHIFT_DEVIATION, self.random) if is_shifted else copy
 
-    def build_fingerprint(self, records: Records) -> Fingerprint:
+    def build_fingerprint(self, records: Records, rho: float | None = None) -> Fingerprint:
         """Apply the public transform to `records`, and sketch them."""
         rows = self.context.transform.project_rows(records.features.astype(np.float32))
-        return self.build_table_fingerprint((quantize_rows(rows), records.labels))
+        return self.build_table_fingerprint((quantize_rows(rows), records.labels), rho)
 
-    def build_table_fingerprint(self, table: Table) -> Fingerprint:
+    def build_table_fingerprint(self, table: Table, rho: float | None = None) -> Fingerprint:
         """Sketch `table` with privacy noise. The reference set is the prior."""
-        released = decode_sketch(simulate_sketch(table, self.context.class_count, self.random))
+        sketch = simulate_sketch(table, self.context.class_count, self.random, rho)
+        released = decode_sketch(sketch)
         reference = self.context.reference_moments
         return build_fingerprint(released, denoise_moments(released, reference), reference)
 
@@ -60,6 +63,17 @@ def list_candidate_pairs(fingerprints: list[Fingerprint]) -> list[tuple[int, int
     statistics = concatenate_fields(list(map(CopyStatistics.from_fingerprint, fingerprints)))
     is_candidate = screen_pairs(*[CopyStatistics(*statistics)] * 2)
     return list(map(tuple, np.argwhere(np.triu(is_candidate, 1)).tolist()))
+
+
+def judge_later_table(original: Fingerprint, later: Fingerprint) -> Copy | None:
+    """Apply the screen and the test to the sellers "original" and "later"."""
+    tables = [
+        CopyEvidence(seller_id, sequence, fingerprint, (), fingerprint.means.counts[:, 0], 0.0)
+        for sequence, (seller_id, fingerprint) in enumerate(
+            [("original", original), ("later", later)]
+        )
+    ]
+    return find_copy(*tables) if list_candidate_pairs([original, later]) else None
 
 
 def list_copy_pairs(fingerprints: list[Fingerprint]) -> list[tuple[int, int]]:

@@ -17,7 +17,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.estimation.fusion.delivery import build_delivered_model
-from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.market import Market, MarketSummary, build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.pricing import offers
@@ -178,6 +178,15 @@ def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
     )
     assert [line.seller_id for line in valuation.lines] == ["good"]
     assert market.summary.original_ids == {"clone": "good"}
+
+
+def test_a_possible_copy_is_not_sold_and_has_its_own_reason(market, task):
+    summary = MarketSummary(market.summary.original_ids, frozenset(), frozenset({"clone"}))
+
+    valuation = value_sellers(Market(market.profiles, summary, market.blocks), task, "clone")
+
+    assert [(x.seller_id, x.reason) for x in valuation.omitted] == [("clone", "possible_duplicate")]
+    assert (valuation.lines, valuation.no_sale_reason) == ((), None)
 
 
 def test_a_common_shift_does_not_hide_a_copy(tables):

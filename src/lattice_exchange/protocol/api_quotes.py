@@ -288,7 +288,7 @@ class QuoteLine(msgspec.Struct, frozen=True):
 
 
 # Why a quote that names an available seller may omit it.
-_VALUED_REASONS = ("no_gain", "below_min_price", "duplicate", "public_data")
+_VALUED_REASONS = ("no_gain", "below_min_price", "duplicate", "possible_duplicate", "public_data")
 
 
 class OmittedSeller(msgspec.Struct, frozen=True):

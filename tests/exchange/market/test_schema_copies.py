@@ -171,8 +171,12 @@ async def test_former_copy_does_not_exclude_a_table_of_other_rows(market):
     assert await find_original_ids(market) == {}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the listed sketches do not match")
-@pytest.mark.parametrize(("width", "rho"), [(WIDTH + 8, RHO), (WIDTH, 0.008)])
+OTHER_ENCODER = pytest.mark.xfail(raises=AssertionError, strict=True, reason="no shared features")
+
+
+@pytest.mark.parametrize(
+    ("width", "rho"), [pytest.param(WIDTH + 8, RHO, marks=OTHER_ENCODER), (WIDTH, 0.008)]
+)
 @run_with_market()
 async def test_copy_stays_a_duplicate_with_another_encoder_or_a_noisy_sketch(market, width, rho):
     original, copier = sellers = [await market.add_seller() for _ in range(2)]
@@ -185,7 +189,6 @@ async def test_copy_stays_a_duplicate_with_another_encoder_or_a_noisy_sketch(mar
     assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its noise hides the agreement")
 @run_with_market()
 async def test_copy_that_is_committed_under_a_low_ceiling_is_a_duplicate(market):
     original, copier = [await market.add_seller() for _ in range(2)]
@@ -195,6 +198,8 @@ async def test_copy_that_is_committed_under_a_low_ceiling_is_a_duplicate(market)
     await publish_second_schema(market)
 
     assert await find_original_ids(market) == {copier.seller_id: original.seller_id}
+    summary = market.nodes[0].market_caches.get_cache().snapshot.summary
+    assert summary.possible_copy_ids == {copier.seller_id}
 
 
 @run_with_market()

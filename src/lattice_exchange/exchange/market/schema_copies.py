@@ -123,8 +123,9 @@ class SchemaCopyTester:
             if result.copy_id != copy.copy_id and not has_earlier_table(*pair[::-1]):
                 # Either seller can have erased the shared rows since.
                 result = await self._compare_tables(moved, other, other.sequence - 1)
-                is_reversed = result is not None and result.copy_id == other.seller_id
-                return Copy(other.seller_id, moved.seller_id, True) if is_reversed else None
+                if result is None or result.copy_id != other.seller_id:
+                    return None
+                return result._replace(is_appended=True)
         return None
 
     def _describe_table(self, seller_id: str, commitment_id: str) -> _Table:

@@ -5,7 +5,11 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.protocol.text.formatting import format_cents
 from lattice_exchange.protocol.text.requirement_text import describe_unmet_requirements
 
-COPY_REASONS = {"duplicate": "an earlier table", "public_data": "the public reference set"}
+COPY_REASONS = {
+    "duplicate": "an earlier table",
+    "possible_duplicate": "an earlier table, as far as its noisy sketch shows",
+    "public_data": "the public reference set",
+}
 _VOID_CAUSES = {
     "audit_failed": "{party} failed its possession audit",
     "audit_timeout": "{party} did not answer its audit in time",

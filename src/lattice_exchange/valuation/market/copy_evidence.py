@@ -7,10 +7,9 @@ from typing import Self
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.statistics.clones import have_similar_means
+from lattice_exchange.valuation.statistics import noisy_copies
 from lattice_exchange.valuation.statistics.fingerprints import (
     Fingerprint,
-    MomentDifferences,
     MomentEstimates,
     build_fingerprint,
 )
@@ -72,12 +71,10 @@ def screen_means(
     (indices, means), (other_indices, other_means) = _stack_means(tables), _stack_means(others)
     pairs = set()
     for column, index in enumerate(indices):
-        differences = MomentDifferences.from_estimates(
+        is_candidate = noisy_copies.screen_means(
             means.select_tables(np.array([column])), other_means
         )
-        pairs |= {
-            (index, other_indices[x]) for x in np.flatnonzero(have_similar_means(differences))
-        }
+        pairs |= {(index, other_indices[x]) for x in np.flatnonzero(is_candidate)}
     return pairs
 
 

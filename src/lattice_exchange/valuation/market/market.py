@@ -18,6 +18,7 @@ from lattice_exchange.valuation.statistics.clones import (
 )
 from lattice_exchange.valuation.statistics.copy_screen import screen_pairs
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint
+from lattice_exchange.valuation.statistics.noisy_copies import find_possible_copies
 
 SellerPair = tuple[str, str]
 _Table = SellerProfile | CopyEvidence
@@ -29,11 +30,13 @@ class Copy(NamedTuple):
     Attributes:
         is_appended: The seller `copy_id` enrolled first, but appended those records later. It
             is also set if the order of the two sellers comes from another schema.
+        is_confirmed: False if `copy_id` is only too noisy to be told from a copy.
     """
 
     copy_id: str
     original_id: str
     is_appended: bool
+    is_confirmed: bool = True
 
     @property
     def seller_ids(self) -> SellerPair:
@@ -48,10 +51,12 @@ class MarketSummary:
     Attributes:
         original_ids: For each detected copy, the seller that listed those records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
+        possible_copy_ids: The keys of `original_ids` that have no confirmed `Copy`.
     """
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
+    possible_copy_ids: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -119,7 +124,9 @@ def find_copy(first: _Table, second: _Table) -> Copy | None:
         and are_copies(prefix, later.fingerprint)
         and repeats_listed_rows(later.fingerprint, prefix, erased_count)
     )
-    return Copy(later.seller_id, earlier.seller_id, is_appended=False) if is_copy else None
+    if is_copy or _is_possible_copy(later.fingerprint, prefix, _count_erased_rows(earlier)):
+        return Copy(later.seller_id, earlier.seller_id, is_appended=False, is_confirmed=is_copy)
+    return None
 
 
 def summarize_market(
@@ -131,7 +138,8 @@ def summarize_market(
     original_ids = group_clones(later_pairs, listing_sequences)
     for copy_id, original_id in dict(x.seller_ids for x in ordered if x.is_appended).items():
         original_ids.setdefault(copy_id, original_ids.get(original_id, original_id))
-    return MarketSummary(original_ids, reference_copy_ids)
+    possible_ids = frozenset(original_ids) - {x.copy_id for x in ordered if x.is_confirmed}
+    return MarketSummary(original_ids, reference_copy_ids, possible_ids)
 
 
 def _has_appended_copy(profile: _Table, source: _Table) -> bool:
@@ -152,6 +160,17 @@ def _get_enrolled_rows(profile: _Table, sequence: int) -> Fingerprint:
 
 
 def _repeats_listed_rows(copy: _Table, original: _Table) -> bool:
-    erased_share = original.erased_share
-    erased_count = original.class_row_counts.sum() * erased_share / (1 - erased_share)
-    return repeats_listed_rows(copy.fingerprint, original.fingerprint, erased_count)
+    return repeats_listed_rows(copy.fingerprint, original.fingerprint, _count_erased_rows(original))
+
+
+def _count_erased_rows(table: _Table) -> float:
+    return float(table.class_row_counts.sum() * table.erased_share / (1 - table.erased_share))
+
+
+def _is_possible_copy(table: Fingerprint, original: Fingerprint, erased_count: float) -> bool:
+    """Most rows must fit among the original's, and exceed those that it can have transferred."""
+    shared_count = np.minimum(table.sample_counts, original.sample_counts).sum()
+    if not shared_count >= table.sample_counts.sum() / 2 > erased_count:
+        return False
+    anisotropy = min(table.anisotropy, original.anisotropy)
+    return bool(find_possible_copies(table.means, original.means, anisotropy)[0])

@@ -93,7 +93,8 @@ class OfferBuilder:
         """Return the reason for each of `seller_ids` that no offer can contain."""
         summary, named_ids = self.market.summary, set(seller_ids)
         ids_by_reason = {
-            "duplicate": set(summary.original_ids),
+            "duplicate": summary.original_ids.keys() - summary.possible_copy_ids,
+            "possible_duplicate": summary.possible_copy_ids,
             "public_data": summary.reference_copy_ids,
         }
         return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}

@@ -83,6 +83,15 @@ def compute_max_ratios(precisions: FloatArray) -> FloatArray:
     return np.asarray(np.minimum(significant_ratios, _COPY_LIMITS.max_ratio))
 
 
+def compute_max_mean_ratios(
+    class_precisions: FloatArray, dimension: int, anisotropy: float
+) -> FloatArray:
+    """Apply `compute_max_ratios` to the class means of pairs with that `anisotropy`."""
+    factors = _compute_variance_factors(class_precisions, dimension, anisotropy)
+    precisions = class_precisions.sum(axis=0) / np.maximum(factors / _TOLERATED_VARIANCE_FACTOR, 1)
+    return compute_max_ratios(np.maximum(precisions, MIN_VARIANCE))
+
+
 def repeats_listed_rows(copy: Fingerprint, original: Fingerprint, erased_count: float) -> bool:
     """Return whether most rows of `copy` derive from rows that `original`, its match, still lists.
 
@@ -184,7 +193,10 @@ def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bo
     )
     covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
     # The smaller anisotropy counts, because a copy can raise its own.
-    variance_factor = _compute_variance_factor(means, min(first.anisotropy, second.anisotropy))
+    anisotropy, dimension = min(first.anisotropy, second.anisotropy), means.values.shape[2]
+    (variance_factor,) = _compute_variance_factors(
+        means.compute_class_precisions(), dimension, anisotropy
+    )
     for (ratio,), (isotropic_precision,) in _compute_mean_ratios(means):
         precision = isotropic_precision / max(variance_factor / _TOLERATED_VARIANCE_FACTOR, 1)
         significance = (1 - ratio) * precision**0.5
@@ -215,15 +227,16 @@ def _differ_only_by_noise(
     return bool(is_within_noise and significance > _MIN_EXACT_SIGNIFICANCE)
 
 
-def _compute_variance_factor(means: MomentDifferences, anisotropy: float) -> float:
-    """Return the factor by which `anisotropy` raises the variance of one pair's ratio.
+def _compute_variance_factors(
+    class_precisions: FloatArray, dimension: int, anisotropy: float
+) -> FloatArray:
+    """Return the factor by which `anisotropy` raises the variance of each pair's ratio of means.
 
     It applies only to the sampling error, because the privacy noise is isotropic.
     """
-    precisions = means.compute_class_precisions()
-    squared_shares = 2 * precisions / means.values.shape[2]
-    squared_share = (precisions * squared_shares).sum() / max(precisions.sum(), MIN_VARIANCE)
-    return float(1 + (anisotropy - 1) * squared_share)
+    totals = np.maximum(class_precisions.sum(axis=0), MIN_VARIANCE)
+    squared_shares = 2 * (class_precisions**2).sum(axis=0) / dimension / totals
+    return np.asarray(1 + (anisotropy - 1) * squared_shares)
 
 
 def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:

@@ -11,14 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.valuation.statistics.clones import compute_max_ratios, have_similar_means
+from lattice_exchange.valuation.statistics.clones import compute_max_ratios
 from lattice_exchange.valuation.statistics.fingerprints import (
     MIN_VARIANCE,
     Fingerprint,
-    MomentDifferences,
     MomentEstimates,
     compute_class_precisions,
 )
+from lattice_exchange.valuation.statistics.noisy_copies import screen_means
 
 # Pairs whose two largest classes disagree by this many times the expected variance are not tested.
 _MAX_CANDIDATE_RATIO = 2.0
@@ -97,7 +97,7 @@ def screen_pairs(rows: CopyStatistics, columns: CopyStatistics) -> BoolArray:
 
     A pair's result depends on its two tables alone.
     """
-    matches = _screen_means(rows.get_means(), columns.get_means())
+    matches = _screen_all_means(rows.get_means(), columns.get_means())
     matches |= _screen_covariances(rows, columns)
     for axis, counts in enumerate((rows.version_counts, columns.version_counts)):
         matches = np.logical_or.reduceat(matches, counts.cumsum() - counts, axis=axis)
@@ -153,15 +153,13 @@ def _screen_covariances(rows: CopyStatistics, columns: CopyStatistics) -> BoolAr
     return np.asarray(ratios - margins < max_ratios)
 
 
-def _screen_means(rows: MomentEstimates, columns: MomentEstimates) -> BoolArray:
+def _screen_all_means(rows: MomentEstimates, columns: MomentEstimates) -> BoolArray:
     is_candidate = _screen_directions(rows, columns) & _screen_directions(columns, rows).T
     row_indices, column_indices = np.nonzero(is_candidate)
     for start in range(0, len(row_indices), _MAX_PAIR_COUNT):
         first, second = (x[start : start + _MAX_PAIR_COUNT] for x in (row_indices, column_indices))
-        is_candidate[first, second] = have_similar_means(
-            MomentDifferences.from_estimates(
-                rows.select_tables(first), columns.select_tables(second)
-            )
+        is_candidate[first, second] = screen_means(
+            rows.select_tables(first), columns.select_tables(second)
         )
     return is_candidate
 
