@@ -3,11 +3,12 @@
 Its nodes run the real index, profile cache and copy tests, on profiles that need no evidence.
 """
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 
@@ -15,7 +16,8 @@ from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.copy_tests import CopyTester
-from lattice_exchange.exchange.market.market_index import IndexBuilder, MarketIndex
+from lattice_exchange.exchange.market.index_follower import IndexFollower
+from lattice_exchange.exchange.market.market_index import IndexBuilder, LoadedEntry, MarketIndex
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
 from lattice_exchange.exchange.market.peer_queries import (
     EntryRequest,
@@ -103,6 +105,7 @@ class SyntheticNode:
         owner: The node that it asks about every seller, if any.
         ranks: Its rank for the sellers whose first or second node it is.
         crashing_ids: The sellers whose profile it cannot build.
+        stalled_ids: The sellers whose changed entry does not arrive.
     """
 
     def __init__(
@@ -121,6 +124,11 @@ class SyntheticNode:
         self.copy_tester = CopyTester(store, self, self, self.workers, self._directory)
         self._context_file = self._directory.allocate_file("context")
         save_object(None, self._context_file)
+        self.follower = IndexFollower(
+            Mock(wraps=self.index_builder, load_entry=self.load_entry), PRIOR, Mock()
+        )
+        self._has_refreshed = asyncio.Condition()
+        self.stalled_ids: set[str] = set()
         self.index: MarketIndex | None = None
         self.snapshot: MarketSnapshot | None = None
         self.owner: SyntheticNode | None = None
@@ -128,17 +136,23 @@ class SyntheticNode:
         self.ranks: dict[str, int] = {}
 
     async def refresh_index(self, catalogue: Catalogue | None = None) -> MarketIndex:
-        """Index `catalogue`, or the current one."""
+        """Index `catalogue`, or the current one, until only `stalled_ids` delay any entry."""
         catalogue = catalogue or self._listings.catalogue
-        queries = {
-            seller_id: self._listings.create_query(listing)
-            for seller_id, listing in catalogue.listings.items()
-            if self.index is None
-            or self.index.catalogue.listings.get(seller_id) is not listing
-            or not self.index.profiles[seller_id].is_valid
-        }
-        self.index = await self.index_builder.update_index(self.index, catalogue, PRIOR, queries)
+        queries = {key: self._listings.create_query(x) for key, x in catalogue.listings.items()}
+        async with self._has_refreshed:
+            self._has_refreshed.notify_all()
+        await self.follower.update_index(catalogue, queries)
+        loads = self.follower._loads
+        await asyncio.gather(*(loads[key].task for key in loads.keys() - self.stalled_ids))
+        self.index = await self.follower.update_index(catalogue, queries)
         return self.index
+
+    async def load_entry(self, request: EntryRequest, prior: LazyPrior) -> LoadedEntry:
+        """Call that of `index_builder`, once the seller is not in `stalled_ids`."""
+        async with self._has_refreshed:
+            seller_id = request.query.inputs.seller_id
+            await self._has_refreshed.wait_for(lambda: seller_id not in self.stalled_ids)
+        return await self.index_builder.load_entry(request, prior)
 
     async def refresh_snapshot(self, catalogue: Catalogue | None = None) -> MarketSnapshot:
         """Return the snapshot of `catalogue`, once this node's results are in the store."""
@@ -176,7 +190,7 @@ class SyntheticNode:
             case ProfileRequest():
                 return await owner.profile_cache.answer_request(request, PRIOR)
             case EntryRequest():
-                return await owner.index_builder.answer_request(request, PRIOR)
+                return await owner.index_builder.produce_entry(request, PRIOR)
         return await owner.copy_tester.answer_request(request, owner.index, owner.refresh_index)
 
 

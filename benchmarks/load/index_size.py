@@ -47,7 +47,7 @@ async def publish_entries(
             key = profile.seller_id
             inputs = listings.create_query(listings.catalogue.listings[key]).inputs
             entry = IndexEntry.from_profile(profile, __file__)
-            test = CopyTest(inputs.compute_table_id(), count, (), ())
+            test = CopyTest(inputs.compute_table_id(), count, (), {})
             for owner, input_id, value in (
                 (node.index_builder, inputs.compute_profile_id(), entry),
                 (node.copy_tester, test.table_id, test),

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
 from lattice_exchange.exchange.market import (
     evidence,
-    market_cache,
+    market_priors,
     mixture_store,
     published_results,
 )
@@ -97,7 +97,7 @@ DOCUMENT_TYPES = {
     "ledger/transfer-spelling/*": str,
     "ledger/withdrawal-window": ledger_types.WithdrawalWindow,
     "lost/*": None,
-    "market/prior-sample*": market_cache._PriorSample,
+    "market/prior-sample*": market_priors._PriorSample,
     "market/plaintext-before": float,
     "market/storage-key": bytes,
     "migration/plaintext-tasks": None,

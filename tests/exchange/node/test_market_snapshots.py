@@ -171,6 +171,59 @@ async def test_lagging_replaced_and_unreachable_nodes_find_every_current_copy(cl
     assert copy_count > 100
 
 
+@pytest.mark.parametrize("seed", range(4))
+@run_with_cluster
+async def test_nodes_with_stalled_entries_offer_no_copy_of_an_offered_table(cluster, seed):
+    random, held_count = np.random.default_rng(seed), 0
+    nodes = [cluster.start_node() for _ in range(3)]
+    for step in range(150):
+        change_listing(cluster, random, range(6))
+        node, owner = (nodes[index] for index in random.choice(len(nodes), 2, replace=False))
+        node.owner, owner.owner = owner if random.random() < 0.7 else None, None
+        node.stalled_ids = {f"s{x:05d}" for x in range(6) if step % 3 and random.random() < 0.4}
+
+        snapshot = await node.refresh_snapshot()
+
+        listed, listings = cluster.get_listed_profiles(), cluster.catalogue.listings
+        offered = [x for x in listed if snapshot.find_profile(listings[x.seller_id])]
+        expected_ids = build_market(offered).summary.original_ids
+        assert expected_ids.keys() <= snapshot.summary.original_ids.keys()
+        if not node.stalled_ids:
+            assert (len(offered), snapshot.summary.original_ids) == (len(listed), expected_ids)
+        held_count += bool(snapshot.index.held_ids)
+    assert held_count > 3
+
+
+@run_with_cluster
+async def test_a_stalled_table_delays_only_later_new_tables(cluster):
+    node, original = cluster.start_node(), cluster.draw_profile(10)
+    cluster.list_profiles(reissued := cluster.draw_profile(0), cluster.draw_profile(1))
+    await node.refresh_snapshot()
+    node.stalled_ids = {ORIGINAL_ID}
+    cluster.list_profiles(cluster.draw_profile(2), original, cluster.draw_copy(original, 11))
+    cluster.list_profiles(reissued)
+    cluster.delist_seller("s00001")
+
+    snapshot = await node.refresh_snapshot()
+
+    assert snapshot.listings == {x: cluster.catalogue.listings[x] for x in ("s00000", "s00002")}
+    node.stalled_ids = set()
+    assert await get_original_ids(node) == {COPY_ID: ORIGINAL_ID}
+
+
+@run_with_cluster
+async def test_a_reissued_copy_stays_a_duplicate_while_its_original_is_stalled(cluster):
+    node, original = cluster.start_node(), cluster.draw_profile(10)
+    cluster.list_profiles(original, copy := cluster.draw_copy(original, 11))
+    await node.refresh_snapshot()
+    node.stalled_ids = {ORIGINAL_ID}
+    cluster.list_profiles(cluster.draw_profile(10), copy)
+
+    assert await get_original_ids(node) == {COPY_ID: ORIGINAL_ID}
+    node.stalled_ids = set()
+    assert await get_original_ids(node) == {}
+
+
 @run_with_cluster
 async def test_a_copy_is_found_if_the_original_was_tested_before_it_was_listed(cluster):
     first, second = cluster.start_node(), cluster.start_node()

@@ -27,6 +27,7 @@ from lattice_exchange.exchange.market.profile_builder import ProfileBuilder
 from lattice_exchange.exchange.market.published_results import PublishedResults
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.types import Listing
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.valuation.market.market import Copy, SellerPair
@@ -41,13 +42,19 @@ class CopyTest(NamedTuple):
     """The result of comparing one table with all that were listed at `catalogue_version`.
 
     Attributes:
-        skipped_ids: The listed sellers that had no valid profile, and so were not compared.
+        skipped_sequences: For each listed seller that had no valid entry, the listing sequence
+            from which on its tables were not compared.
     """
 
     table_id: str
     catalogue_version: int
     copies: tuple[Copy, ...]
-    skipped_ids: tuple[str, ...]
+    skipped_sequences: dict[str, int]
+
+    def has_seen(self, listing: Listing) -> bool:
+        """Return whether it has compared `listing`, or a later listing of that seller."""
+        unseen_sequence = self.skipped_sequences.get(listing.seller_id, self.catalogue_version + 1)
+        return listing.listing_sequence < unseen_sequence
 
 
 class CopyTester:
@@ -97,10 +104,7 @@ class CopyTester:
             copy
             for test in tests.values()
             for copy in test.copies
-            if all(
-                key in tests and listings[key].listing_sequence <= test.catalogue_version
-                for key in copy.seller_ids
-            )
+            if all(key in tests and test.has_seen(listings[key]) for key in copy.seller_ids)
         }
 
     async def answer_request(
@@ -112,10 +116,9 @@ class CopyTester:
         """Return the test that a peer asks for, or None if this node lists another table."""
         inputs = request.query.inputs
         seller_id, table_id = inputs.seller_id, inputs.compute_table_id()
-        if index is None or index.catalogue.version < request.min_catalogue_version:
+        listing = index.catalogue.listings.get(seller_id) if index else None
+        if not (index and listing) or listing.listing_sequence < request.min_catalogue_version:
             index = await refresh_index()
-        elif (profile := index.profiles.get(seller_id)) is None or profile.table_id != table_id:
-            index = await refresh_index()  # The prior may have changed.
         profile = index.profiles.get(seller_id)
         if profile is None or profile.table_id != table_id or not profile.is_valid:
             return None
@@ -171,9 +174,12 @@ class CopyTester:
         }
         seen_version = min(earlier[x].catalogue_version if x in earlier else -1 for x in seller_ids)
         unseen_ids = {key for key, x in listings.items() if x.listing_sequence > seen_version}
-        unseen_ids.update(*(test.skipped_ids for test in earlier.values()))
+        unseen_ids.update(*(test.skipped_sequences for test in earlier.values()))
         seen_ids = listings.keys() - unseen_ids
-        skipped_ids = tuple(key for key, profile in index.profiles.items() if not profile.is_valid)
+        skipped = {
+            x: listings[x].listing_sequence + 1 if x in listings else 0 for x in index.held_ids
+        }
+        skipped |= {key: 0 for key, profile in index.profiles.items() if not profile.is_valid}
         pairs = await self._screen_pairs(index, seller_ids, unseen_ids, is_urgent=is_urgent)
         found = await self._find_copies(index, pairs, is_urgent=is_urgent)
         tests = {}
@@ -184,7 +190,7 @@ class CopyTester:
                 if all(x == seller_id or x in seen_ids for x in copy.seller_ids)
             }
             table_id = index.profiles[seller_id].table_id
-            test = tests[seller_id] = CopyTest(table_id, version, tuple(copies), skipped_ids)
+            test = tests[seller_id] = CopyTest(table_id, version, tuple(copies), skipped)
             self._record_test(seller_id, test)
             self.published.publish_result(seller_id, table_id, msgspec.msgpack.encode(test))
         return tests
@@ -226,12 +232,12 @@ class CopyTester:
     async def _load_table(
         self, index: MarketIndex, seller_id: str, *, is_urgent: bool
     ) -> CacheFile:
-        """Return the seller's profile with its copy evidence, which cached profiles lack."""
+        """Return the seller's copy evidence, which cached profiles lack."""
         profile = index.profiles[seller_id]
         if (file := self._table_files.get(profile.table_id)) is None or not file.exists():
             file = self._directory.allocate_file("table")
             await self._builder.run_build(
-                market_jobs.write_whole_profile,
+                market_jobs.write_copy_evidence,
                 profile.query,
                 index.prior,
                 file,
@@ -246,11 +252,11 @@ def _is_sufficient(test: CopyTest, index: MarketIndex, seller_id: str) -> bool:
     listings = index.catalogue.listings
     return (
         test.table_id == index.profiles[seller_id].table_id
-        and test.catalogue_version >= listings[seller_id].listing_sequence
-        and not any(
-            key in listings
-            and listings[key].listing_sequence <= test.catalogue_version
+        and test.has_seen(listings[seller_id])
+        and all(
+            test.has_seen(listings[key])
+            for key in test.skipped_sequences.keys() & listings.keys()
+            if listings[key].listing_sequence < listings[seller_id].listing_sequence
             and index.profiles[key].is_valid
-            for key in test.skipped_ids
         )
     )

@@ -5,25 +5,30 @@ each cached commitment with a fresh read of the catalogue.
 """
 
 import asyncio
-import hashlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
+from typing import Any
 
 import msgspec
 
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.copy_tests import CopyTester
 from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.index_follower import IndexFollower
+from lattice_exchange.exchange.market.listing_queries import ListingQueries
 from lattice_exchange.exchange.market.market_index import IndexBuilder, IndexedProfile, MarketIndex
+from lattice_exchange.exchange.market.market_priors import MarketPriors
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, build_snapshot
 from lattice_exchange.exchange.market.peer_queries import (
-    EntryRequest,
+    CopyTestRequest,
     PeerRequest,
     ProfileRequest,
 )
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
-from lattice_exchange.exchange.market.profile_builder import LazyPrior, Prior, ProfileBuildError
+from lattice_exchange.exchange.market.profile_builder import ProfileBuildError, ProfileQuery
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.profile_prefetch import ProfilePrefetcher
 from lattice_exchange.exchange.market.schema_copies import SchemaCopyTester
@@ -38,28 +43,18 @@ from lattice_exchange.protocol.schema_versions import FIRST_SCHEMA_VERSION
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
 
-_PRIOR_SAMPLE_KEY = "market/prior-sample"
-_PRIOR_REFIT_GROWTH = 1.25
-_MAX_PRIOR_SAMPLE_SIZE = 128
-
-
-class _PriorSample(msgspec.Struct, frozen=True):
-    """The commitments that the prior is fitted on. It is stored so that all nodes quote alike.
-
-    Attributes:
-        catalogue_version: That of the catalogue in which all their segments were listed.
-    """
-
-    commitment_ids: tuple[str, ...] = ()
-    format_version: int = 1
-    catalogue_version: int = 0
+# The share of a node's workers that a refit of the prior keeps busy.
+_REFIT_WORKER_SHARE = 0.25
 
 
 class MarketCache:
-    """Indexes only the sellers whose segments, pilots or prior changed. A reissue changes no file.
+    """Indexes only the sellers whose released statistics or pilots changed.
+
+    A refit of the prior fills a standby index, which replaces the current one when it is complete.
+    `request_update` is called when `update_snapshot` has finished work to publish.
 
     Attributes:
-        snapshot: The latest version, or None until the first `refresh_snapshot` has finished.
+        snapshot: The latest version, or None until the first `update_snapshot` has finished.
         has_lost_files: Whether `snapshot` is known to lack files, which are not rebuilt yet.
     """
 
@@ -75,10 +70,10 @@ class MarketCache:
         pilot_offers: PilotOffers,
         schema_copy_tester: SchemaCopyTester,
         schema_version: int,
+        request_update: Callable[[], None],
     ) -> None:
         self.schema_version = schema_version
-        self._key_suffix = "" if schema_version == FIRST_SCHEMA_VERSION else f"/{schema_version}"
-        self._store = store
+        self._request_update = request_update
         self._ledger = ledger
         self._evidence = evidence
         self._schemas = schemas
@@ -93,23 +88,34 @@ class MarketCache:
         )
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
-        self._prior: LazyPrior | None = None
-        self._index: MarketIndex | None = None
-        # What `_index` was built from.
-        self._withheld_ids: set[str] = set()
-        self._evidence_version = self._piloted_segment_count = 0
-        self._retry_at = math.inf
+        self._priors = MarketPriors(
+            store, evidence, workers, directory, self.get_context_file, schema_version
+        )
+        self._queries = ListingQueries(evidence, profile_cache.builder, pilot_offers)
+        self._follower: IndexFollower | None = None
+        self._standby: IndexFollower | None = None
+        # The first load of `_standby`, until an update has seen its result.
+        self._refit: asyncio.Task[None] | None = None
+        self._refits: KeyedTasks[None] = KeyedTasks("refit_prior")
         # When `snapshot` is due for the comparisons across schemas that it lacks.
         self._comparison_retry_at = math.inf
         # An owner answers with its next index, which must not wait for other owners' copy tests.
-        self._refresh_index = CoalescedCall(self._rebuild_index)
+        self._update_index = CoalescedCall(self._rebuild_index)
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.prefetcher = ProfilePrefetcher(profile_cache, lambda: self.snapshot)
         self.snapshot: MarketSnapshot | None = None
         self.has_lost_files = False
 
-    async def refresh_snapshot(self) -> MarketSnapshot:
-        """Return a snapshot with all listings and evidence committed before this call."""
+    async def update_snapshot(self) -> MarketSnapshot:
+        """Start the work on all changes so far, and return a snapshot with those that are ready."""
+        return await self._shared_rebuild()
+
+    async def refresh_snapshot(self, seller_ids: Collection[str] | None = None) -> MarketSnapshot:
+        """Return a snapshot with the listings and evidence of `seller_ids` as of this call.
+
+        None waits for all sellers, and for a refit of the prior.
+        """
+        await self._refresh_index(seller_ids)
         return await self._shared_rebuild()
 
     async def get_context_file(self) -> CacheFile:
@@ -132,7 +138,12 @@ class MarketCache:
         profile = self.snapshot.find_profile(listing) if self.snapshot else None
         is_withheld = self._pilot_offers.are_pilots_withheld(listing)
         pilot_ids = () if is_withheld else self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
+        if not (self.snapshot and profile and profile.inputs.solo_pilot_ids == pilot_ids):
+            return False
+        # The refit that a new seller has caused is a part of its evidence.
+        segment_id = self._evidence.get_segment_ids(listing.commitment_id)[0]
+        is_sampled = segment_id in self._priors.priors[-1].segment_ids
+        return not is_sampled or segment_id in self.snapshot.index.prior.segment_ids
 
     def has_withheld_pilots(self, listing: Listing, profile: IndexedProfile) -> bool:
         """Return whether `profile` was built with pilots that are no longer on sale."""
@@ -141,10 +152,7 @@ class MarketCache:
 
     def has_restored_pilots(self) -> bool:
         """Return whether the snapshot was built without pilots that are on sale again."""
-        listings = self._index.catalogue.listings if self._index else {}
-        return not all(
-            self._pilot_offers.are_pilots_withheld(listings[key]) for key in self._withheld_ids
-        )
+        return self._queries.has_restored_pilots()
 
     def find_stall_reason(self, listing: Listing, profile: IndexedProfile) -> str | None:
         """Return a reason to omit `listing`, if a stalled audit keeps pilots from `profile`."""
@@ -165,23 +173,31 @@ class MarketCache:
         """Cancel the running builds."""
         await self.prefetcher.close()
         await self._shared_rebuild.close()
-        await self._refresh_index.close()
+        await self._update_index.close()
+        await self._close_standby()
+        if self._follower:
+            await self._follower.close()
         await self.copy_tester.close()
         await self.index_builder.close()
         await self._profile_cache.close()
 
     async def answer_request(self, request: PeerRequest) -> bytes | None:
         """Return what another node's cache asks for, or None if that node must compute it."""
-        if (prior := self._prior) is None:
+        if not self._priors.priors:
             return None
-        match request:
-            case ProfileRequest():
-                return await self._profile_cache.answer_request(request, prior)
-            case EntryRequest():
-                if request.query.inputs.prior_sample_id != prior.sample_id:
-                    prior = await self._update_prior(await self._read_catalogue())
-                return await self.index_builder.answer_request(request, prior)
-        return await self.copy_tester.answer_request(request, self._index, self._refresh_index)
+        if isinstance(request, CopyTestRequest):
+            index = self._follower.index if self._follower else None
+            refresh_index = partial(self._refresh_index, [request.query.inputs.seller_id])
+            return await self.copy_tester.answer_request(request, index, refresh_index)
+        prior = self._priors.find_prior(sample_id := request.query.inputs.prior_sample_id)
+        if isinstance(request, ProfileRequest):
+            return await self._profile_cache.answer_request(
+                request, prior or self._priors.priors[0]
+            )
+        if prior is None:
+            await self._priors.update_priors(await self._read_catalogue())
+            prior = self._priors.find_prior(sample_id)
+        return await self.index_builder.produce_entry(request, prior) if prior else None
 
     async def _load_purchased(
         self, seller: SoldEvidence, snapshot: MarketSnapshot
@@ -192,12 +208,13 @@ class MarketCache:
             raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
         query = await self._profile_cache.builder.create_query(
             msgspec.structs.replace(listing, commitment_id=seller.commitment_id),
-            prior.sample_id,
             segment_ids=seller.segment_ids,
             pilot_ids=seller.pilot_ids,
         )
         try:
-            return await self._profile_cache.load_file(query, prior, is_urgent=True)
+            return await self._profile_cache.load_file(
+                query.select_prior(prior), prior, is_urgent=True
+            )
         except ProfileBuildError as error:
             if error.crash:
                 raise error.crash from None
@@ -206,7 +223,7 @@ class MarketCache:
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         previous, cache = self.snapshot, self._profile_cache
         self.has_lost_files = previous is not None and not previous.has_all_files()
-        index = await self._refresh_index()
+        index = await self._update_index()
         is_complete = not self.has_lost_files and self._comparison_retry_at > time.monotonic()
         if previous is not None and previous.index is index and is_complete:
             return previous
@@ -244,105 +261,72 @@ class MarketCache:
         }
         return Catalogue(catalogue.version, listings)
 
+    async def _refresh_index(self, seller_ids: Collection[str] | None) -> MarketIndex:
+        """See `refresh_snapshot`. A load that fails raises its error."""
+        while True:
+            index, tasks = await self._update_index(), self._list_tasks(seller_ids)
+            if self._follower and self._follower.index is not index:
+                continue  # A later update has taken finished tasks.
+            if not tasks:
+                return index
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            for task in tasks:
+                if task.done() and not task.cancelled():
+                    task.result()
+
+    def _list_tasks(self, seller_ids: Collection[str] | None) -> list[asyncio.Task[Any]]:
+        tasks: list[asyncio.Task[Any]] = []
+        if self._follower:
+            tasks += self._follower.list_tasks(seller_ids)
+        if self._standby and seller_ids is None:
+            tasks += filter(None, [self._refit, *self._standby.list_tasks(None)])
+        return tasks
+
     async def _rebuild_index(self) -> MarketIndex:
         catalogue = await self._read_catalogue()
-        evidence_version = self._evidence.version
-        piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
-        withheld = filter(self._pilot_offers.are_pilots_withheld, catalogue.listings.values())
-        withheld_ids, previous = {listing.seller_id for listing in withheld}, self._index
-        if (
-            previous is not None
-            and previous.catalogue.version == catalogue.version
-            and (evidence_version, withheld_ids) == (self._evidence_version, self._withheld_ids)
-            and self._retry_at > time.monotonic()
-            and not previous.list_lost_ids()
-        ):
-            return previous
-        prior = await self._update_prior(catalogue)
-        queries = {
-            listing.seller_id: await self._profile_cache.builder.create_query(
-                listing,
-                prior.sample_id,
-                pilot_ids=() if listing.seller_id in withheld_ids else None,
-            )
-            for listing in self._list_outdated(catalogue, prior, set(piloted_ids), withheld_ids)
-        }
-        index = await self.index_builder.update_index(previous, catalogue, prior, queries)
-        self._index, self._withheld_ids = index, withheld_ids
-        self._evidence_version = evidence_version
-        self._piloted_segment_count += len(piloted_ids)
-        self._retry_at = min((x.retry_at for x in index.profiles.values()), default=math.inf)
+        await self._priors.update_priors(catalogue)
+        queries = await self._queries.update_queries(catalogue)
+        if self._follower is None:
+            prior = self._priors.priors[0]
+            self._follower = IndexFollower(self.index_builder, prior, self._request_update)
+        index = await self._follower.update_index(catalogue, queries)
+        return await self._update_standby(self._follower, catalogue, queries) or index
+
+    async def _update_standby(
+        self, follower: IndexFollower, catalogue: Catalogue, queries: Mapping[str, ProfileQuery]
+    ) -> MarketIndex | None:
+        """Advance a refit. Return the standby's index if it has replaced that of `follower`."""
+        priors = (x for x in self._priors.priors if x.sample_id != follower.prior.sample_id)
+        if (prior := next(priors, None)) is not (self._standby and self._standby.prior):
+            await self._close_standby()
+        if prior is None:
+            return None
+        load_count = math.ceil(_REFIT_WORKER_SHARE * self._workers.worker_count)
+        standby = self._standby = self._standby or IndexFollower(
+            self.index_builder, prior, self._request_update, load_count
+        )
+
+        async def load_index() -> None:
+            await standby.update_index(catalogue, queries)
+            self._request_update()
+
+        if standby.index is None:
+            self._refit = self._refits.start_task(None, load_index)
+            return None
+        index, self._refit = await standby.update_index(catalogue, queries), None
+        if not standby.list_unready_ids() <= follower.list_unready_ids():
+            return None
+        await self._priors.promote_prior(prior)
+        if self._priors.priors[0] is not prior:
+            self._request_update()
+            return None
+        self._follower, self._standby, standby.standby_load_count = standby, None, None
+        await follower.close()
+        self._request_update()  # Another sample may be next.
         return index
 
-    async def _update_prior(self, catalogue: Catalogue) -> LazyPrior:
-        commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
-        sample_id = hashlib.sha256(f"{commitment_ids!r}{self._key_suffix}".encode()).hexdigest()
-        if self._prior is None or self._prior.sample_id != sample_id:
-            self._prior = self._create_prior(sample_id, commitment_ids)
-        return self._prior
-
-    def _create_prior(self, sample_id: str, commitment_ids: tuple[str, ...]) -> LazyPrior:
-        lock, prior = asyncio.Lock(), None
-
-        async def get_prior() -> Prior:
-            nonlocal prior
-            async with lock:
-                if prior is None or not prior.has_all_files():
-                    sketches = await asyncio.gather(*map(self._evidence.get_sketch, commitment_ids))
-                    context, file = (
-                        await self.get_context_file(),
-                        self._directory.allocate_file("prior"),
-                    )
-                    await self._workers.run_job(market_jobs.write_prior, context, sketches, file)
-                    prior = Prior(context, file)
-                return prior
-
-        return LazyPrior(sample_id, get_prior)
-
-    def _list_outdated(
-        self, catalogue: Catalogue, prior: LazyPrior, piloted_ids: set[str], withheld_ids: set[str]
-    ) -> list[Listing]:
-        if (index := self._index) is None or index.prior.sample_id != prior.sample_id:
-            return list(catalogue.listings.values())
-        get_segment_ids, now = self._evidence.get_segment_ids, time.monotonic()
-        toggled_ids = withheld_ids ^ self._withheld_ids
-        return [
-            listing
-            for seller_id, listing in catalogue.listings.items()
-            if index.catalogue.listings.get(seller_id) is not listing
-            or index.profiles[seller_id].retry_at <= now
-            or seller_id in toggled_ids
-            or (piloted_ids and not piloted_ids.isdisjoint(get_segment_ids(listing.commitment_id)))
-        ]
-
-    async def _select_prior_sample(self, catalogue: Catalogue) -> _PriorSample:
-        """Return the stored sample, without ended segments, or a larger one after growth."""
-        listings = sorted(catalogue.listings.values(), key=lambda item: item.listing_sequence)
-        proposal = _PriorSample(
-            tuple(item.commitment_id for item in listings[:_MAX_PRIOR_SAMPLE_SIZE]),
-            catalogue_version=catalogue.version,
-        )
-        get_segment_ids = self._evidence.get_segment_ids
-        listed_ids = {key for item in listings for key in get_segment_ids(item.commitment_id)}
-
-        def choose_sample(stored: _PriorSample | None) -> _PriorSample:
-            if stored is None:
-                return proposal
-            if stored.catalogue_version > catalogue.version:
-                return stored
-            kept_ids = tuple(
-                key for key in stored.commitment_ids if listed_ids.issuperset(get_segment_ids(key))
-            )
-            # Growth is measured from `kept_ids`, so that the next node keeps this choice.
-            if len(proposal.commitment_ids) > _PRIOR_REFIT_GROWTH * len(kept_ids):
-                return proposal
-            # The rest is not refilled, so that one seller cannot cause refit after refit.
-            if len(kept_ids) == len(stored.commitment_ids):
-                return stored
-            return _PriorSample(kept_ids, catalogue_version=catalogue.version)
-
-        key = _PRIOR_SAMPLE_KEY + self._key_suffix
-        stored = await self._store.get_object(key, _PriorSample)
-        if stored is not None and choose_sample(stored) is stored:
-            return stored
-        return await self._store.update_object(key, _PriorSample, choose_sample)
+    async def _close_standby(self) -> None:
+        standby, self._standby = self._standby, None
+        await self._refits.close()
+        if standby:
+            await standby.close()

@@ -40,7 +40,7 @@ class MarketCaches:
         return await self.get_commitment_cache(commitment_id).get_context_file()
 
     async def refresh_snapshots(self) -> int:
-        """Refresh every cache, start its prefetch, and return the number of indexed sellers.
+        """Update every cache, start its prefetch, and return the number of indexed sellers.
 
         Raises:
             DamagedStoreError: A schema needs a damaged row. The others have been refreshed.
@@ -64,7 +64,7 @@ class MarketCaches:
 
     async def _refresh_cache(self, schema_version: int) -> int:
         cache = self.get_cache(schema_version)
-        snapshot = await cache.refresh_snapshot()
+        snapshot = await cache.update_snapshot()
         cache.prefetcher.start_prefetch()
         return len(snapshot.profiles)
 

@@ -89,9 +89,10 @@ def save_profile(profile: SellerProfile, output_file: FilePath) -> IndexEntry:
     return IndexEntry.from_profile(profile, output_file)
 
 
-def write_whole_profile(sources: ProfileSources, output_file: FilePath) -> None:
-    """Save one seller's profile for `confirm_copies`."""
-    save_object(_build_profile(sources), output_file)
+def write_copy_evidence(sources: ProfileSources, output_file: FilePath) -> None:
+    """Save one seller's table for `confirm_copies`."""
+    arguments = sources.seller_id, sources.listing_sequence, sources.sketch
+    save_object(build_copy_evidence(sources.context_file, *arguments, None), output_file)
 
 
 def write_block(
@@ -114,9 +115,9 @@ def screen_copies(
 
 
 def confirm_copies(pairs: Sequence[SellerPair], files: Mapping[str, FilePath]) -> list[Copy]:
-    """Return the copies among `pairs`, given each seller's file from `write_whole_profile`."""
-    profiles = {seller_id: read_object(file) for seller_id, file in files.items()}
-    return list(filter(None, (find_copy(profiles[x], profiles[y]) for x, y in pairs)))
+    """Return the copies among `pairs`, given each seller's file from `write_copy_evidence`."""
+    tables = {seller_id: read_object(file) for seller_id, file in files.items()}
+    return list(filter(None, (find_copy(tables[x], tables[y]) for x, y in pairs)))
 
 
 def build_copy_evidence(
@@ -126,7 +127,7 @@ def build_copy_evidence(
     sketch: ListingSketch,
     coordinate_map: CoordinateMap | None,
 ) -> CopyEvidence:
-    """Return what `find_copy` needs of a table outside the index."""
+    """Return what `find_copy` needs of a table."""
     context = load_shared_object(context_file)
     sketches = build_segment_sketches(sketch, context.class_count)
     segments = list(zip(sketch.segment_sequences, sketches, strict=True))

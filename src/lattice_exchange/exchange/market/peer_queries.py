@@ -19,7 +19,7 @@ _URGENT_TIMEOUT_SECONDS = 1.0
 _TIMEOUT_SECONDS = 10.0
 # An owner that is still working replies `_PENDING` after this time, and is asked again.
 _POLL_SECONDS, _PENDING = 0.5, b""
-_MAX_URGENT_POLL_COUNT, _MAX_POLL_COUNT = 6, 120
+_MAX_URGENT_POLL_COUNT, _MAX_POLL_COUNT = 30, 120
 
 
 class Peers(Protocol):

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
@@ -38,17 +38,26 @@ class Prior(NamedTuple):
 
 
 class LazyPrior(NamedTuple):
-    """A prior that is fitted only if it is needed. `sample_id` identifies its commitments."""
+    """A prior that is fitted only if it is needed.
+
+    Attributes:
+        sample_id: Identifies its commitments.
+        refit_count: The priors that came before it.
+        segment_ids: The first segment of each sampled commitment.
+    """
 
     sample_id: str
     get_prior: Callable[[], Awaitable[Prior]]
+    refit_count: int = 0
+    segment_ids: frozenset[str] = frozenset()
 
 
 class ProfileInputs(NamedTuple):
     """Everything that determines a seller's profile.
 
     Attributes:
-        content_id: A hash of the segment versions that a commitment lists. A reissue keeps it.
+        content_id: A hash of the statistics that a commitment has released. A reissue keeps it, and
+            so does an erasure that changes no erased count.
         pilot_results_id: A hash of the results of `solo_pilot_ids`.
     """
 
@@ -65,7 +74,8 @@ class ProfileInputs(NamedTuple):
 
     def compute_table_id(self) -> str:
         """Hash only what the test for copies depends on."""
-        return self._replace(solo_pilot_ids=(), pilot_results_id="").compute_profile_id()
+        table = self._replace(solo_pilot_ids=(), prior_sample_id="", pilot_results_id="")
+        return table.compute_profile_id()
 
 
 class ProfileQuery(NamedTuple):
@@ -74,6 +84,10 @@ class ProfileQuery(NamedTuple):
     inputs: ProfileInputs
     commitment_id: str
     segment_ids: tuple[str, ...] | None = None
+
+    def select_prior(self, prior: LazyPrior) -> Self:
+        """Return the query for the same evidence with `prior`."""
+        return self._replace(inputs=self.inputs._replace(prior_sample_id=prior.sample_id))
 
 
 class ProfileBuilder:
@@ -88,27 +102,29 @@ class ProfileBuilder:
     async def create_query(
         self,
         listing: Listing,
-        prior_sample_id: str,
         *,
         segment_ids: tuple[str, ...] | None = None,
         pilot_ids: tuple[str, ...] | None = None,
     ) -> ProfileQuery:
-        """Describe the profile of `listing`.
+        """Describe the profile of `listing`, without a prior.
 
         `segment_ids` and `pilot_ids` select a part of the evidence. None selects all.
         """
         commitment = await self._evidence.select_segments(listing.commitment_id, segment_ids)
         if pilot_ids is None:
             pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        content = msgspec.structs.replace(
-            commitment, commitment_id="", revision=msgspec.UNSET, ended_segment_ids=msgspec.UNSET
+        content = (
+            commitment.credited_segment_ids,
+            commitment.row_count,
+            commitment.erased_counts,
+            commitment.stored_counts,
         )
         inputs = ProfileInputs(
             listing.seller_id,
             _hash_value(content),
             pilot_ids,
             self._evidence.compute_enrollment_sequence(listing.commitment_id),
-            prior_sample_id,
+            "",
             _hash_value(list(map(self._evidence.get_pilot_entry, pilot_ids))),
         )
         return ProfileQuery(inputs, listing.commitment_id, segment_ids)

@@ -135,13 +135,13 @@ class SellerSelector:
 
         if (cached_snapshot := cache.snapshot) is None:
             catalogue = None  # It would be older than the snapshot.
-        snapshot = cached_snapshot or await cache.refresh_snapshot()
+        snapshot = cached_snapshot or await cache.update_snapshot()
         selection = await split_sellers(catalogue)
-        is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
-        if is_pending and (seller_ids is not None or not selection.available_ids):
+        pending_ids = [x.seller_id for x in selection.omitted if x.reason == _EVIDENCE_PENDING]
+        if pending_ids and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
-                    snapshot = await cache.refresh_snapshot()
+                    snapshot = await cache.refresh_snapshot(pending_ids)
             selection = await split_sellers(None)
         if not selection.available_ids:
             raise selection.build_refusal(require_all=require_all)
@@ -206,7 +206,7 @@ class SellerSelector:
         versions = (FIRST_SCHEMA_VERSION, *self._evidence.later_schema_versions)
         for cache in map(self._caches.get_cache, versions):
             if seller_ids and cache.snapshot is None:
-                await cache.refresh_snapshot()
+                await cache.update_snapshot()
         await self.refresh_presence()
         self._presence_feed.require_known(seller_ids)
 

@@ -86,7 +86,7 @@ class ModelBuilder:
         self, sellers: Sequence[SoldEvidence], schema_version: int
     ) -> ProfileFiles:
         cache = self.market_caches.get_cache(schema_version)
-        files = await cache.load_profile_files(sellers, await cache.refresh_snapshot())
+        files = await cache.load_profile_files(sellers, await cache.update_snapshot())
         if seller_ids := [x.seller_id for x in sellers if x.seller_id not in files]:
             message = f"the evidence of {seller_ids=} gives no finite model"
             raise LatticeError(ErrorCode.NUMERICAL_FAILURE, message)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from lattice_exchange.exchange.background import run_on_change, run_periodically
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.market import evidence
+from lattice_exchange.exchange.market import evidence, market_priors
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_caches import MarketCaches
 from lattice_exchange.exchange.market.pilot_offers import PilotOffers
@@ -28,6 +28,9 @@ class MarketServices(CoreServices):
     def __init__(self, config: ExchangeConfig, store: Store, objects: ObjectStore) -> None:
         super().__init__(config, store, objects)
         self.schemas = SchemaRegistry(store, self.workers)
+        self._has_market_changed = self.events.watch_prefixes(
+            SCHEMA_KEY, CATALOGUE_PREFIX, evidence.LOG_PREFIX, market_priors.SAMPLE_KEY
+        )
         self.market_caches = MarketCaches(
             self.evidence, partial(self._create_market_cache, self.cache_directory)
         )
@@ -44,9 +47,7 @@ class MarketServices(CoreServices):
         return [
             *super().create_state_loops(),
             run_on_change(
-                self.refresh_market_cache,
-                self.events.watch_prefixes(SCHEMA_KEY, CATALOGUE_PREFIX, evidence.LOG_PREFIX),
-                REFRESH_DELAY_SECONDS,
+                self.refresh_market_cache, self._has_market_changed, REFRESH_DELAY_SECONDS
             ),
         ]
 
@@ -94,4 +95,5 @@ class MarketServices(CoreServices):
             PilotOffers(self.evidence, self.presence),
             schema_copy_tester,
             schema_version,
+            self._has_market_changed.set,
         )

@@ -1,6 +1,7 @@
 """The market prior: what a class typically looks like, towards which noisy sketches shrink."""
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -21,13 +22,19 @@ MAX_SELLER_COUNT = 64
 _REWEIGHTING_COUNT = 3
 
 
+ItemT = TypeVar("ItemT")
+
+
+def select_fitted_sellers(sellers: Sequence[ItemT]) -> Sequence[ItemT]:
+    """Return those that `fit_market_prior` reads. Selecting from the result keeps all of it."""
+    stride = -(-len(sellers) // MAX_SELLER_COUNT)
+    return sellers[::stride] if len(sellers) >= MIN_SELLER_COUNT else ()
+
+
 def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch]) -> ClassMoments:
     """Average `sketches` robustly, then shrink the average towards the reference set."""
     reference = context.reference_moments
-    if len(sketches) < MIN_SELLER_COUNT:
-        return reference
-    stride = -(-len(sketches) // MAX_SELLER_COUNT)
-    sellers = [decode_sketch(sketch) for sketch in sketches[::stride]]
+    sellers = list(map(decode_sketch, select_fitted_sellers(sketches)))
     counts = np.zeros(context.class_count)
     means, covariances = reference.means.copy(), reference.covariances.copy()
     mean_variances, covariance_variances = np.ones((2, context.class_count))

@@ -38,7 +38,7 @@ from lattice_exchange.valuation.pilots.models import (
     PilotModel,
     SellerPilots,
     build_seller_pilots,
-    train_sketch_model,
+    train_moments_model,
 )
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
@@ -198,7 +198,9 @@ def build_seller_profile(
     """
     noisy = decode_sketch(sketch)
     moments = denoise_moments(noisy, prior)
-    fingerprint = build_fingerprint(noisy, moments, context.reference_moments)
+    # Neither the sketch's model nor the test for copies depends on other sellers.
+    own_moments = denoise_moments(noisy, context.reference_moments)
+    fingerprint = build_fingerprint(noisy, own_moments, context.reference_moments)
     if class_row_counts is not None:
         moments = ClassMoments(class_row_counts, moments.means, moments.covariances)
     operator_task = context.operator_task
@@ -223,7 +225,7 @@ def build_seller_profile(
     ):
         teachers, sketch_error_rate = pilot_teachers, error_rates.overall
     error_share = estimate_appended_error_share(seller_pilots, sketch, pilot_sketches or {})
-    sketch_model = train_sketch_model(context, noisy)
+    sketch_model = train_moments_model(context, own_moments)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
     class_row_counts = moments.counts
     table = draw_synthetic_table(moments, class_row_counts, teachers["logistic_regression"])
@@ -235,7 +237,7 @@ def build_seller_profile(
         row_count=sketch.credited_row_count,
         moments=ClassMeans(moments.counts, moments.means),
         fingerprint=fingerprint,
-        table_splits=build_table_splits(segments, moments, context.reference_moments),
+        table_splits=build_table_splits(segments, own_moments, context.reference_moments),
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments)
         or is_within_spans(noisy, context.reference_spans),
         class_row_counts=class_row_counts,

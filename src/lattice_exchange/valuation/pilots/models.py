@@ -19,6 +19,7 @@ from lattice_exchange.valuation.pilots.coordinator import (
     decode_parameters,
 )
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import NoisyMoments, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 
@@ -89,7 +90,12 @@ def build_seller_pilots(results: Iterable[PilotResult]) -> SellerPilots:
 
 def train_sketch_model(context: MarketContext, sketch: NoisyMoments) -> FullWidthModel:
     """Return the logistic surrogate of `sketch`, shrunk towards the public reference set only."""
-    moments, task = denoise_moments(sketch, context.reference_moments), context.operator_task
+    return train_moments_model(context, denoise_moments(sketch, context.reference_moments))
+
+
+def train_moments_model(context: MarketContext, moments: ClassMoments) -> FullWidthModel:
+    """Return the logistic surrogate of `moments`, with the operator's training rows."""
+    task = context.operator_task
     weights = train_surrogate(moments, task.train, task.baseline_weights)
     return FullWidthModel(
         Architecture(context.dimension, 0, context.class_count),
