@@ -111,6 +111,8 @@ async def test_changed_seller_does_not_wait_for_a_refit(market):
     cache, sample_id = node.market_caches.get_cache(), await get_sample_id(node)
     is_released, built_ids = block_builds(node)
     await retired.publish_segments(())
+    for _ in range(2):  # The first update schedules the refit.
+        await cache.update_snapshot()
     await wait_until(lambda: built_ids)
 
     await erase_row(seller)
@@ -154,6 +156,7 @@ async def test_small_erasure_builds_nothing_and_waits_for_no_other_seller(market
     (appender, seller), node = await list_sellers(market, 2), market.nodes[0]
     is_released, built_ids = block_builds(node)
     await append_segment(appender)
+    await node.market_caches.get_cache().update_snapshot()
     await wait_until(lambda: built_ids)
 
     await erase_row(seller)
