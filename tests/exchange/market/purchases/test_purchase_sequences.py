@@ -62,6 +62,9 @@ class PurchaseSequence:
         steps += [self.raise_tariff] + [self.deliver_payment] * 5 * len(self.account.undelivered)
         await self.random.choice(steps)()
         await self.check_ledger()
+        for task_id in {payment.task_id for payment in self.account.undelivered}:
+            with pytest.raises(LatticeError, match="task_in_use"):
+                await self.market.nodes[0].tasks.delete_task(BUYER_ID, task_id)
 
     async def check_ledger(self):
         ledger, paid_cents = self.market.ledger, self.account.paid_cents
@@ -179,6 +182,20 @@ class PurchaseSequence:
         await self.pay_quotes()
         self.open_quotes = earlier_quotes
 
+    async def delete_and_upload_task(self):
+        """The deletion keeps the credit, and the upload makes the task's open quotes payable."""
+        while self.account.undelivered:
+            await self.deliver_payment()
+        node, task = self.market.nodes[0], self.tasks[0]
+        request = await load_inline_request(node, task)
+        quote = await self.market.buyer.request_quote(task, *filter(self.is_on_sale, self.sellers))
+
+        await node.tasks.delete_task(BUYER_ID, task.task_id)
+
+        assert await self.pay_quote(quote) == ("not_found", None)
+        await node.tasks.create_task(BUYER_ID, request)
+        self.open_quotes.append(quote)
+
     async def run_ledger_command(self, *arguments):
         config_file = self.market.directory / "node-0" / "config.toml"
         await asyncio.to_thread(run_lattice, "ledger", *arguments, "--config", config_file)
@@ -232,6 +249,7 @@ async def test_prices_and_refusals_follow_from_what_was_paid(
         sequence.raise_tariff,
         lambda: sequence.restore_backup(monkeypatch),
         lambda: sequence.change_seller(third, lambda: publish_segments(market, third, [])),
+        sequence.delete_and_upload_task,
     ]
 
     for apply_change in changes:
