@@ -4,7 +4,9 @@ import asyncio
 import time
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.client import verify_deletion_receipt
 from lattice_exchange.exchange.tasks import chunk_cache, storage_quota
@@ -166,6 +168,21 @@ async def test_deletion_erases_the_requests_of_expired_versions_and_interrupted_
 
     assert list_object_files(market, "groups/*/request-*") == []
     assert list_object_files(market, "groups/*/cache-*/*") == []
+
+
+@run_with_market()
+async def test_replaced_objects_stay_for_a_restore_until_the_task_is_deleted(market):
+    (node,), request = market.nodes, build_request()
+    task, _ = await upload_task(node, request)
+    features = np.frombuffer(request.train.features, "<f4").astype("<f2").tobytes()
+    train = replace(request.train, features=features, dtype="float16")
+    assert (await upload_task(node, replace(request, train=train)))[0] == task
+
+    await node.group_upkeep.collect_groups()
+    assert len(list_object_files(market, "groups/*/request-*")) == 2
+    await delete_task(node, task)
+
+    assert list_object_files(market, "**/*") == []
 
 
 @run_with_market()

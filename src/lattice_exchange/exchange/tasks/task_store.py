@@ -16,11 +16,11 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from lattice_exchange.exchange.paging import scan_page
-from lattice_exchange.exchange.tasks.storage_quota import build_refunds
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskSpelling
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import DamagedStoreError, Put, Store
+from lattice_exchange.store.groups.collection import EXPIRY_DELAY_SECONDS
 from lattice_exchange.store.groups.encryption import StorageKey
 from lattice_exchange.store.groups.group_store import LOSS_ERRORS, GroupStore
 from lattice_exchange.store.groups.updates import GroupUpdate
@@ -227,8 +227,7 @@ async def _write_task(
         return await update.commit_changes(puts)
     await update.read_documents(group_ids=previous.group_ids)
     for group_id in set(previous.group_ids).difference(task.group_ids):
-        update.remove_reference(group_id, key)
-    puts += await build_refunds(update, task.buyer_id)
+        update.remove_reference(group_id, key, EXPIRY_DELAY_SECONDS)  # A restore may need it.
     return await update.commit_changes(puts, list({build_history_key(previous)} - {history_key}))
 
 

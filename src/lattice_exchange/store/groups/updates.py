@@ -57,11 +57,12 @@ class GroupUpdate:
         references = {**group.references, key: purge_at}
         self.groups[group_id] = group.replace_references(references, self._store.read_time())
 
-    def remove_reference(self, group_id: str, key: str) -> None:
-        """Remove a reference, if it exists. A group that loses its last one is due for erasure."""
+    def remove_reference(self, group_id: str, key: str, delay_seconds: float = 0.0) -> None:
+        """Remove a reference, if any. After its last one, a group is erased in `delay_seconds`."""
         if (group := self.groups.get(group_id)) is not None and key in group.references:
             references = {x: purge_at for x, purge_at in group.references.items() if x != key}
-            self.groups[group_id] = group.replace_references(references, self._store.read_time())
+            erase_at = self._store.read_time() + delay_seconds
+            self.groups[group_id] = group.replace_references(references, erase_at)
 
     def read_time(self) -> float:
         """Return the store's time."""
