@@ -16,6 +16,7 @@ from calibration.corpus.catalogue import (
     list_market_names,
     load_market,
 )
+from calibration.corpus.patient_markets import list_patient_market_names
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import (
     SCORES_PATH,
@@ -37,9 +38,11 @@ def write_market(corpus_directory: Path, name: str, output_directory: Path) -> N
 def print_markets(
     sealed: Annotated[bool, typer.Option(help="List the markets of the sealed sources.")] = False,
     held_out: Annotated[bool, typer.Option(help="List the held-out seeds and variants.")] = False,
+    patients: Annotated[bool, typer.Option(help="List the markets with patients.")] = False,
 ) -> None:
     """Print the names of the markets."""
-    for name in list_held_out_names() if held_out else list_market_names(include_sealed=True):
+    names = list_held_out_names() if held_out else list_market_names(include_sealed=True)
+    for name in list_patient_market_names() if patients else names:
         if is_sealed(get_source(name)) == sealed:
             print(name)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from calibration.corpus import patient_markets
 from calibration.corpus.embeddings import EmbeddingStore
 from calibration.corpus.image_sets import IMAGE_SETS
 from calibration.corpus.layouts import RANDOM_LAYOUTS, SMALL_LAYOUTS, VARIANT_LAYOUTS, RandomLayout
@@ -206,6 +207,9 @@ def load_market(corpus_directory: Path, name: str) -> CorpusMarket:
     """Build the market `name`. Only a real market reads `corpus_directory`."""
     random = np.random.default_rng(zlib.crc32(name.encode()))
     suffix, layout = name.rpartition("-")[2], _get_random_layout(name)
+    if get_source(name) == patient_markets.SOURCE:
+        patient_layout = patient_markets.LAYOUTS[get_layout(name)]
+        return patient_markets.draw_patient_market(name, patient_layout, random)
     if is_real(name):
         store, encoder_name = _locate_embeddings(corpus_directory, name)
         if layout is None:

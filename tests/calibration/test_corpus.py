@@ -195,3 +195,15 @@ def test_committed_scores_are_complete_and_match_a_new_training(tmp_path, name):
     expected = [scores.get_score(market, training, x, split) for split in SPLITS for x in METRICS]
     # Another BLAS kernel stops L-BFGS at a slightly different point.
     assert np.abs(np.subtract(measured[: len(expected)], expected)).mean() < 0.3
+
+
+@pytest.mark.parametrize("name", ["patients-many_diagnoses0", "patients-rare_screening0"])
+def test_patient_market_has_its_scores_and_no_patient_in_two_tables(tmp_path, name):
+    market, scores = load_market(tmp_path, name), TrueScores()
+
+    patients = [np.unique(table.image_indices) for table in list_tables(market)]
+
+    trainings = [each for task in list_tasks(market) for each in task.list_trainings()]
+    assert all(scores.has_scores(market, training) for training in trainings)
+    assert len(np.unique(np.concatenate(patients))) == sum(map(len, patients))
+    assert len(patients[1]) < len(market.sellers["s0000"].labels)
