@@ -134,7 +134,7 @@ def build_run_options(host: Host, arguments: argparse.Namespace) -> commands.Run
 def print_report(host: Host, results_directory: Path, run_index: int | None) -> int:
     """Print a report, and return the exit status."""
     report = Report(host, results_directory, run_index)
-    print(report.format_text(), flush=True)
+    print(report.describe_setup(), report.format_text(), sep="\n\n", flush=True)
     return 1 if report.count_violations() else 0
 
 

@@ -11,10 +11,13 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.load.harness.setup import DATABASE_PORT, SETUP_FILE_NAME, Host, Setup
+from lattice_exchange import __version__
 from lattice_exchange.simulation.cluster import processes
 
 _REPOSITORY_ROOT = Path(__file__).parents[3]
 _POLL_INTERVAL_SECONDS = 1.0
+# The nodes of later releases run their own.
+_NEEDS_ARCHIVER = __version__ == "0.5.0"
 
 
 class Process(msgspec.Struct, kw_only=True):
@@ -44,15 +47,18 @@ def run_lattice(*arguments: object) -> dict:
 def provision_market(directory: Path, setup: Setup) -> None:
     """Write the keys and the configurations of all servers, with default settings."""
     directory.mkdir(parents=True)
-    layout = setup.layout
+    layout, api_urls = setup.layout, []
+    archive = layout.archive or directory / "archive"
     addresses = [f"{name}:{DATABASE_PORT}" for name in layout.replica_hosts]
     store = run_lattice("replica", "provision", "--directory", directory / "store", *addresses)
     for index, name in enumerate(layout.node_hosts):
-        run_lattice(
+        node = run_lattice(
             *("exchange", "init", f"node-{index}", "--directory", directory, "--host", name),
-            *("--store", store["store_config_file"], "--archive", directory / "archive"),
+            *("--store", store["store_config_file"], "--archive", archive),
             *("--workers", layout.worker_count, "--failure-domain", name),
         )
+        api_urls += node.get("buyer_api_urls") or [node["api_url"]]
+    setup = msgspec.structs.replace(setup, api_urls=api_urls)
     (directory / SETUP_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(setup)))
 
 
@@ -72,6 +78,9 @@ def start_servers(host: Host) -> None:
         if host.is_named(name):
             config_file = host.directory / f"nodes/node-{index}/config.toml"
             _start_command(host, "exchange", f"node-{index}", "exchange run", config_file)
+    if _NEEDS_ARCHIVER and host.is_first_driver:
+        config_file = host.directory / "nodes/node-0/config.toml"
+        _start_command(host, "archiver", "archiver", "ledger archive", config_file)
 
 
 def start_seller(host: Host, seller_id: str) -> None:
@@ -110,7 +119,7 @@ def restart_process(host: Host, record: Process) -> None:
 
 def stop_host(host: Host) -> None:
     """Stop this host's processes. Nodes release their leases, so the store outlives them."""
-    for roles in (["harness"], ["seller", "exchange"], ["replica"]):
+    for roles in (["harness"], ["seller", "exchange"], ["archiver"], ["replica"]):
         processes.stop_processes(list_processes(host, *roles))
 
 

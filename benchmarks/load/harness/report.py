@@ -57,7 +57,7 @@ class Report:
 
     def format_text(self) -> str:
         """Return all sections that have records."""
-        sections = [self._describe_setup()]
+        sections = []
         if self._run_index is None:
             sections += self._iterate_enrollment_sections()
         else:
@@ -66,7 +66,8 @@ class Report:
             sections += [self._describe_checks(), "\n".join(self._headlines)]
         return "\n\n".join(filter(None, sections))
 
-    def _describe_setup(self) -> str:
+    def describe_setup(self) -> str:
+        """Return the sizes of the market and of the exchange."""
         host, spec = self._host, self._host.market.spec
         layout = host.setup.layout
         names = ", ".join({item.name for item in self._records[records.Processor]})
@@ -238,7 +239,7 @@ class Report:
                 ]
             )
         yield f"**One kind at a time.** The idle use of {idle_rates.sum():.2f} cores is deducted."
-        headings = ["Request", "Sent; missed", "p50, s", "CPU s: nodes; storage", "Limit, CPU s"]
+        headings = ["Request", "Sent; missed", "p50, s", "CPU s: nodes; replicas", "Limit, CPU s"]
         yield _format_table(headings, rows)
         if gains := self._records[records.CapturedGain]:
             yield self._describe_gains(gains)

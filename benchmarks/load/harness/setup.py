@@ -17,7 +17,7 @@ from lattice_exchange.client import Client, OperatorClient
 from lattice_exchange.simulation.market_directory import format_buyer_id, format_seller_id
 
 SETUP_FILE_NAME = "setup.json"
-API_PORT, GATEWAY_PORT, DATABASE_PORT = 8443, 8444, 8017
+GATEWAY_PORT, DATABASE_PORT = 8444, 8017
 ONLY_HOST_NAME = "local"
 
 _CORES_PER_NODE = 8
@@ -32,6 +32,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     Attributes:
         replica_hosts: Exactly three.
         worker_count: Of each node: its machine's core count.
+        archive: A bucket, or a directory that all nodes share. By default it is `archive` in the
+            prepared directory.
     """
 
     replica_hosts: list[str]
@@ -39,6 +41,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     seller_hosts: list[str]
     driver_hosts: list[str]
     worker_count: int
+    archive: str | None = None
 
 
 class Setup(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,12 +49,14 @@ class Setup(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         export_count: For an aged workload, the exports into which three years are compressed.
+        api_urls: Those that `lattice exchange init` printed for buyers.
     """
 
     workload_name: str
     market_spec: MarketSpec
     layout: Layout
     export_count: int = 0
+    api_urls: list[str] = []
 
 
 def get_core_count() -> int:
@@ -111,8 +116,8 @@ class Host:
 
     @property
     def api_urls(self) -> list[str]:
-        """The URL of each exchange node."""
-        return [f"https://{name}:{API_PORT}" for name in self.setup.layout.node_hosts]
+        """The URL of each process that serves buyers."""
+        return self.setup.api_urls
 
     @property
     def ca_file(self) -> Path:

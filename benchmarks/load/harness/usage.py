@@ -47,8 +47,9 @@ def group_samples(samples: Iterable, attribute_name: str) -> dict[str, list]:
 
 
 def get_server_seconds(increases: Counter[str]) -> np.ndarray:
-    """Return the CPU time of the nodes with their archivers, and that of the replicas."""
-    return np.array([increases["role.exchange"], increases["role.replica"]])
+    """Return the CPU time of the nodes with the archiver, and that of the replicas."""
+    node_seconds = increases["role.exchange"] + increases["role.archiver"]
+    return np.array([node_seconds, increases["role.replica"]])
 
 
 def _accumulate(values: Sequence[float]) -> np.ndarray:
