@@ -217,14 +217,16 @@ class Report:
         idle_rates = usage.get_server_seconds(idle) / BASELINE_SECONDS
         steps, rows, cpu_seconds = defaultdict(list), [], {}
         for request in requests:
-            is_purchase = request.kind.endswith(("payment", "delivery"))
+            is_purchase = request.kind.endswith(("payment", "delivery", "renewal"))
             steps["purchase" if is_purchase else request.kind].append(request)
         for kind, selected in steps.items():
             # The window reaches into the pauses, for work that follows an answer.
             start_time = min(request.scheduled_at for request in selected) - IDLE_SECONDS / 4
             end_time = max(request.finished_at for request in selected) + IDLE_SECONDS * 3 / 4
             seconds = usage.get_server_seconds(self._hosts.get_total_increase(start_time, end_time))
-            counted = [request for request in selected if request.kind != "delivery"]
+            counted = [
+                request for request in selected if request.kind not in ("delivery", "renewal")
+            ]
             answer_count = sum(not request.is_miss for request in counted)
             seconds = (seconds - idle_rates * (end_time - start_time)) / (answer_count or math.nan)
             cpu_seconds[kind] = seconds.sum()

@@ -53,6 +53,9 @@ async def run_sample(
 
     async def buy_offer(session: Session) -> None:
         await session.pay_offer()
+        if session.offer and not session.payment:  # A seller's change is not a lack of value.
+            await session.request_quote(_FIRST_SEARCH, "renewal")
+            await session.pay_offer()
         await session.wait_for_delivery()
 
     async def request_quotes(kind: str, session: Session) -> None:
