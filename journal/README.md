@@ -136,6 +136,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Named keys, approvals, events and alerts](teams.md)
 - [Several schemas](schemas.md)
 - [Tracing every request](tracing.md)
+- [One read and one write for a quote](quote-path.md)
 - [Several processes for a large node](node-processes.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Checking release 0.4.0 against the earlier ones](release-check.md)
