@@ -8,8 +8,8 @@ from lattice_exchange.models.compilation import (
     MutableVector,
     Scalar,
     Vector,
-    compile_exact_kernel,
     compile_inline,
+    compile_kernel,
     pack_floats,
 )
 from lattice_exchange.protocol.arrays import FloatArray
@@ -58,7 +58,7 @@ def compute_adam_step(
     return new_mean / (np.sqrt(new_square) + float32(1e-8)), new_mean, new_square
 
 
-@compile_exact_kernel
+@compile_kernel
 def update_parameters(
     parameters: MutableVector,
     means: MutableVector,
@@ -70,9 +70,9 @@ def update_parameters(
     moment_rates: Vector,
 ) -> None:
     """Take one step on the penalized `gradient` over `divisor`, and set `gradient` to zero."""
-    mean_rate, square_rate, scale = moment_rates[0], moment_rates[1], float32(1) / divisor
+    mean_rate, square_rate = moment_rates[0], moment_rates[1]
     for index in range(len(parameters)):
-        slope = (gradient[index] + penalties[index] * parameters[index]) * scale
+        slope = (gradient[index] + penalties[index] * parameters[index]) / divisor
         change, means[index], squares[index] = compute_adam_step(
             slope, means[index], squares[index], mean_rate, square_rate
         )
