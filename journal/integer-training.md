@@ -60,6 +60,29 @@ The rows' own rounding acts as a ridge of about 0.0002 of a feature's variance, 
 
 **The sample.** A first fit on 8,192 rows of each large class scores all rows. A row is kept with 64 times its error as probability, which left 13,000 of 184,000.
 
+## Errors and cheats
+
+On 18 synthetic markets of the corpus, with the same evidence and constants, the fast estimate's MAE went from 1.63 / 2.49 to 1.63 / 2.52. By market the changes were -0.01 ± 0.01 / +0.04 ± 0.03,
+and coverage stayed at 98%. That version still trained narrow MLPs in 8 bits. Those now have the weights of 0.5.0, bit for bit.
+
+The validation checks judged 90 honest and crafted wide validation sets. With the searches' tolerance, three borderline ones were no longer flagged. With 0.001, which was kept, one was not, and two others newly were. No honest set was flagged.
+
+`benchmarks.cheating.buyers --repeat-count 2`, on its narrow market: the cheapest attack obtained 0.70 / 0.65 of the gain, and 0.69 / 0.64 in 0.5.0. Single attacks' prices moved in both directions, by up to 0.23 of the honest price.
+
+## Larger tasks
+
+Single runs in one process, on an overloaded machine. The peak memory includes the request and mapped files.
+
+| 1,024 features | CPU s | Peak GiB |
+| --- | --- | ---: |
+| 60 classes, 150,000 training and 30,000 validation rows | 43 / 29 | 2.0 |
+| 512 classes, 15,000 and 5,000 | 17 / 20 | 1.1 |
+| One positive in 1,000, 400,000 and 120,000 | 21 / 39 | 4.3 |
+| The same, 800,000 and 240,000 | Not run / 76 | 8.3 |
+
+The baseline is about half of the last two rows, because the documented training reads every row. With ten times the rows of 60 classes, its path takes 76 passes instead of 33.
+Through the SDK and one node, the logistic task of 400,000 rows took 37 s, 36 CPU seconds, 4.2 GiB of private memory and 3.7 GiB of disk space.
+
 ## What failed
 
 | Attempt | Result |
