@@ -19,6 +19,7 @@ REPLICATED_PATHS = (
     "system/test_deployment.py",
     "system/test_load_benchmark.py",
     "system/test_monitoring.py",
+    "system/test_node_processes.py",
     "system/test_restore_drill.py",
     "system/test_task_erasure.py",
     "system/test_tracing.py",

@@ -23,7 +23,9 @@ PARENT_ID, CHILD_IDS = "exchange-0", ["exchange-0-buyers-0", "exchange-0-buyers-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("processes")
-    with create_test_cluster(directory, seller_count=2, buyer_process_count=2) as cluster:
+    # A process that is paused inside a write of the embedded store would block all others.
+    options = {"replica_count": 3, "buyer_process_count": 2}
+    with create_test_cluster(directory, seller_count=2, **options) as cluster:
         yield cluster
 
 
