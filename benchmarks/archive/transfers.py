@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -19,6 +20,7 @@ from urllib.parse import urlsplit
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.recovery.archive.locations import open_archive
 from lattice_exchange.store.blobs import put_blob
+from lattice_exchange.store.groups.group_store import PIECE_BYTES
 from testing import link_proxy
 from testing.archives import BUCKET_NAME, run_s3_server
 from testing.groups import open_group_store, put_referrer
@@ -56,6 +58,19 @@ def connect_bucket(stack: ExitStack, directory: Path, options) -> link_proxy.Lin
     return proxy
 
 
+def measure_raw_requests(location: str, byte_count: int) -> dict[str, float]:
+    """Return the limit: the time of bare writes and reads of as many objects, 32 at a time."""
+    backend, content, figures = open_archive(location), os.urandom(PIECE_BYTES), {}
+    names = [f"raw/{index}" for index in range(byte_count // PIECE_BYTES)]
+    requests = {"put": lambda x: backend.create_object(x, content), "get": backend.find_object}
+    for method, send_request in requests.items():
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(32) as executor:
+            all(executor.map(send_request, names))
+        figures[f"raw_{method}_seconds"] = round(time.monotonic() - start_time, 1)
+    return figures
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bucket", action="store_true")
@@ -73,7 +88,8 @@ def main() -> None:
         asyncio.run(store_tasks(directory, options.tasks, as_blobs=bool(options.release_python)))
         for name in ("store", "restored"):
             (directory / f"{name}.toml").write_text(f'kind = "sqlite"\npath = "{name}.db"')
-        source, figures = ("--config", directory / "store.toml", "--output", location), {}
+        source = "--config", directory / "store.toml", "--output", location
+        figures = measure_raw_requests(f"{location}-raw", options.tasks * TASK_BYTES)
         for arguments in (
             ("backup", *source),
             ("verify-backup", location),
