@@ -4,6 +4,8 @@ Each file records one decision: the problem, the options with their figures, and
 are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs) has one file for each bug.
 
 - [A continuous archive instead of snapshot backups](archive.md)
+- [Groups in the archive, and the rate of backups](archived-groups.md)
+- [One store, and one durability rule](one-durability-rule.md)
 - [An independent review of the archive](archive-review.md)
 - [Archive repair, repurchases and unsent seeds](fault-repairs.md)
 - [The audit protocol](audit-protocol.md)
