@@ -31,6 +31,11 @@ At 12% of the remainder, as before, an audit would have had rho 0.013. At a cons
 - A first count of under 400 patients has rho 0.045 instead of 0.067. Paying the difference from the pilot share would have cost the first pilots 3%.
 - A mixture that a restart interrupts is repeated at rho 0.035 instead of 0.158.
 
+## Both schemas at once
+
+A node still lists under one schema. The ledger, the catalogue and presence key a listing by its seller, and so do audits and credit. The node's side would need no new accounting:
+a segment and a session would name their schema, `buffered_cost` would include the other schema's live answer, and the reserve would be released when the second row files are written.
+
 ## Earlier releases
 
 A stored pilot records for how many generations its seller must afford an audit, from a remainder of 0.372. Cutting that to 0.106 would void honest payments after an append.
