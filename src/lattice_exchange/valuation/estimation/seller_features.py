@@ -22,11 +22,13 @@ from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.class_holders import compute_row_ratios
+from lattice_exchange.valuation.estimation.fusion.row_sample import sample_rows
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.seller_index import SellerIndex
 from lattice_exchange.valuation.statistics.distance import Embedding, shorten_embedding
+from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedRows
 
 POOLED_SCORE, AVERAGED_SCORE, FUSED_SCORE, LOG_ROW_COUNT, DISTANCE = range(5)
 """The first columns of `SellerFeatures.values`. Each score is that of the free model, moved towards
@@ -35,8 +37,8 @@ parties' shares, and half way with the validation set's."""
 
 _TEACHER_SHARES = (1.0, 0.5, 0.5)
 _SAMPLE_ROW_COUNT = 1_024
-# The logits of one product fit in a core's cache.
-_OUTPUTS_PER_PRODUCT = 256
+# Each product packs the rows again, but its logits should fit in the cache.
+_OUTPUTS_PER_PRODUCT = 512
 # The free model counts as this many rows of each class, besides the buyer's own.
 _PRIOR_ROW_COUNT = 20
 # A row's accuracy is smoothed to the probability of its label under logits of this many times.
@@ -77,7 +79,7 @@ class SellerFeatures(NamedTuple):
 
 
 class _RowSample(NamedTuple):
-    rows: FloatArray
+    columns: QuantizedRows
     free_logits: FloatArray
     labels: IntArray
     row_weights: FloatArray
@@ -138,21 +140,21 @@ class FeatureBuilder:
 
     @cached_property
     def _sample(self) -> _RowSample:
-        """A systematic sample, in which a row with more weight in the metric is more likely."""
-        task, weights = self._task, self._task.scorer.row_weights
-        rates = np.minimum(_SAMPLE_ROW_COUNT * (weights.astype(float) + 1 / len(weights)) / 2, 1)
-        indices = np.flatnonzero(np.diff(np.floor(np.cumsum(rates)), prepend=0))
-        residuals = task.validation_residuals.restore_rows(indices)
+        task, ensemble = self._task, self._session.fusion.ensemble
+        sample = sample_rows(task.scorer, ensemble, _SAMPLE_ROW_COUNT)
+        residuals = task.validation_residuals.restore_rows(sample.indices)
+        rows = np.hstack([task.validation_inputs[sample.indices, :-1], residuals], dtype=float32)
+        codes, steps = QuantizedRows.from_values(rows, np.int8)
         return _RowSample(
-            np.hstack([task.validation_inputs[indices, :-1], residuals], dtype=float32),
-            pack_floats(self._session.fusion.ensemble.logits[:, indices]),
-            task.scorer.labels[indices].astype(np.int64),
-            pack_floats((weights / rates)[indices]),
+            QuantizedRows(np.ascontiguousarray(codes.T), steps),
+            pack_floats(ensemble.logits[:, sample.indices]),
+            sample.labels,
+            sample.metric_weights,
         )
 
     def _score_sellers(self, index: SellerIndex, sellers: slice) -> FloatArray:
         task, sample = self._task, self._sample
-        logits = index.compute_logits(sellers, sample.rows)
+        logits = index.compute_logits(sellers, sample.columns)
         if not task.has_schema_classes:
             likelihoods = np.exp(np.maximum(logits - logits.max(axis=1, keepdims=True), -60))
             logits = np.log(task.merge_classes(likelihoods.swapaxes(0, 1))).swapaxes(0, 1)

@@ -5,6 +5,8 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from lattice_exchange.models.compilation import Indices, MutableMatrix, Vector, compile_kernel
+from lattice_exchange.models.integer_products import ZERO_POINT, IntegerProduct, Sums
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.distance import (
@@ -67,16 +69,39 @@ class SellerIndex(NamedTuple):
         squared_norms = np.asarray(np.sum(points**2, axis=2, dtype=np.float64))
         return compute_distances(Embedding(points, squared_norms), other, class_shares)
 
-    def compute_logits(self, sellers: slice, rows: FloatArray) -> FloatArray:
-        """Return shape (seller_count, class_count, row_count), from one matrix product.
+    def compute_logits(self, sellers: slice, columns: QuantizedRows) -> FloatArray:
+        """Return shape (seller_count, class_count, row_count), from one 8-bit matrix product.
 
         Args:
-            rows: The projected columns, followed by the residual.
+            columns: A task's projected and residual columns, as `codes` of shape (width, row_count)
+                with a step for each row.
         """
         codes, steps = self.weight_codes[sellers], self.weight_steps[sellers]
         has_weights = codes.any(axis=2)  # A class that the seller lacks has only a bias.
-        weights = QuantizedRows(codes[has_weights], steps[has_weights]).restore_values()
-        logits = np.zeros((*steps.shape, len(rows)), np.float32)
-        logits[has_weights] = weights @ rows[:, : codes.shape[2]].T
-        logits += self.biases[sellers, :, None]
-        return logits
+        # The left operand has only 7 bits.
+        halves = (codes[has_weights] >> 1).view(np.uint8) + np.uint8(ZERO_POINT)
+        sums = np.zeros((len(halves), len(columns.steps)), np.int32)
+        if len(halves):
+            right = columns.codes[: codes.shape[2]]
+            IntegerProduct(halves, right, sums, zero_point=ZERO_POINT).run()
+        # Halving has lowered a code by a half on average.
+        offsets = columns.codes[: codes.shape[2]].sum(axis=0, dtype=np.float32) / 4
+        logits = np.repeat(self.biases[sellers].reshape(-1, 1), len(columns.steps), axis=1)
+        outputs = np.flatnonzero(has_weights)
+        _add_scaled_sums(sums, offsets, 2 * steps[has_weights], columns.steps, outputs, logits)
+        return logits.reshape(*steps.shape, -1)
+
+
+@compile_kernel
+def _add_scaled_sums(
+    sums: Sums,
+    offsets: Vector,
+    weight_steps: Vector,
+    row_steps: Vector,
+    outputs: Indices,
+    logits: MutableMatrix,
+) -> None:
+    for index, output in enumerate(outputs):
+        step, target = weight_steps[index], logits[output]
+        for row in range(len(row_steps)):
+            target[row] += step * row_steps[row] * (np.float32(sums[index, row]) + offsets[row])
