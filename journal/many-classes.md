@@ -49,3 +49,8 @@ but one row that another processor rounds differently would then shift the whole
 Each stack of the fusion read every n-th of over 8,192 rows, which left about 8 positive rows of a `screening` task. A case-control sample keeps them all, at the same cost.
 On six such tasks, a search's margin on test rows went from 1.0 to 2.4 points (0.1 in 0.5.0), and a named mix's from 0.3 to 1.1.
 A quote of an earlier method is delivered with the earlier sample, since its score was measured with that.
+
+## The index scan
+
+8-bit products, and rows that are sampled by the free model's error, took the scan of 400 sellers from 460 to 184 ms at 60 classes, and from 76 to 37 ms at 8.
+The fused score's rank correlation with a seller's test margin rose from 0.47 to 0.55, and from 0.73 to 0.74.

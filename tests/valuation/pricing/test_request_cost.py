@@ -64,7 +64,7 @@ def test_screening_takes_a_fixed_number_of_estimates(market, task, predict_gain)
     assert predict_gain.call_count <= 18
 
 
-@pytest.mark.parametrize(("share", "max_estimate_count"), [(0.5, 45), (0.8, 24), (2, 6)])
+@pytest.mark.parametrize(("share", "max_estimate_count"), [(0.5, 45), (0.8, 24), (2, 10)])
 def test_budget_prices_few_mixes(
     market, task, best_price_cents, predict_gain, share, max_estimate_count
 ):

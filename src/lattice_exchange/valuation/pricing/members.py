@@ -17,7 +17,7 @@ _MAX_REPAIRABLE_LOSS = 10.0
 # A weaker teacher understates the gain of its seller by more than the best one does.
 _SHIFT_FACTOR = 1.5
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
-_MIN_COMPLEMENT_GAIN = 1.5
+_MIN_FUSED_GAIN, _MIN_TEACHER_GAIN = 0.75, 1.5
 
 
 def select_members(session: TaskSession, profiles: Sequence[SellerProfile]) -> list[SellerProfile]:
@@ -33,9 +33,10 @@ def select_members(session: TaskSession, profiles: Sequence[SellerProfile]) -> l
     def compute_teacher_gain(members: Sequence[SellerProfile]) -> float:
         return session.get_teacher_gain(*members) if members else -_get_shift(session, valid)
 
-    are_complementary = len(valid) > 1 and all(
-        compute_gain(valid) > compute_gain(useful) + _MIN_COMPLEMENT_GAIN
-        for compute_gain in (compute_fused_gain, compute_teacher_gain)
+    are_complementary = (
+        len(valid) > 1
+        and compute_fused_gain(valid) > compute_fused_gain(useful) + _MIN_FUSED_GAIN
+        and compute_teacher_gain(valid) > compute_teacher_gain(useful) + _MIN_TEACHER_GAIN
     )
     return valid if are_complementary else useful
 
