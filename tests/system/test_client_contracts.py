@@ -271,7 +271,7 @@ def test_quote_is_blocked_only_while_its_sellers_are_in_escrow(cluster, client, 
 
 def test_pages_say_which_sellers_and_estimate_a_gain_describes(task, quote, page):
     page.goto(f"/console/quotes/{quote.quote_id}")
-    assert "sold or not" in page.locator("section", has_text="Recall gain by class").inner_text()
+    assert "sold or not" in page.locator("section", has_text="Pooled recall gain").inner_text()
 
     page.goto(f"/console/tasks/{task.task_id}?rank=true")
     assert page.get_by_role("columnheader", name="Predicted gain").count() == 1
