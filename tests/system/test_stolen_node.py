@@ -22,7 +22,10 @@ HONEST_ID, STOLEN_ID = NODE_IDS = ("exchange-0", "exchange-1")
 
 @pytest.fixture
 def cluster(tmp_path):
-    with create_test_cluster(tmp_path, seller_count=2, node_count=2) as cluster:
+    settings = {"archive": str(tmp_path / "archive")}
+    with create_test_cluster(
+        tmp_path, seller_count=2, node_count=2, exchange_settings=settings
+    ) as cluster:
         yield cluster
 
 
