@@ -103,6 +103,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Credit instead of lineages](credit.md)
 - [Resuming within 5 s of losing the primary](replica-failover.md)
 - [Three object servers without consensus](object-servers.md)
+- [Tasks and models as encrypted objects](task-objects.md)
 - [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
 - [Honoring or refusing every input](input-checks.md)
 - [The reserve](reserve.md)

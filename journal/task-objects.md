@@ -5,7 +5,7 @@
 Release 0.5.0 sent every upload through the ledger's replicas, or with a [budget](chunk-storage.md) to two nodes' disks. Each byte was written over eleven times, a replica that missed 1 GB needed a full copy,
 and the archive kept buyers' rows for ever, unencrypted. Nothing could delete a task, and a restart trained every task again.
 
-The [object servers](OBJECTS_ENTRY) hold the bytes now. This entry is about what refers to them, and how a deletion reaches every copy. The [manual](../docs/operating/task-storage.md) describes the result.
+The [object servers](object-servers.md) hold the bytes now. This entry is about what refers to them, and how a deletion reaches every copy. The [manual](../docs/operating/task-storage.md) describes the result.
 
 ## The unit of encryption
 
@@ -38,7 +38,26 @@ The first design only reported groups without a record. After a restore to an ea
 
 ## Measurements
 
-RESULTS
+`python -m benchmarks.load.upload_storage DIRECTORY` created six or ten tasks of 82 MB on two nodes, three replicas and an archive. All shared four cores and one disk, on a machine of 32 cores at a load of 30 to 110.
+The ranges are of three runs of each release, in alternation. The idle cluster's use is subtracted, which leaves an error of about 3 s/GB in the replicas' CPU time.
+
+| | 0.5.0 | Objects |
+| --- | --- | --- |
+| Bytes written for each uploaded byte | 11.5 to 11.6 | 3.5 |
+| Of those: replicas; object servers; archive; nodes' caches | 9.2; 0; 1.0; 1.4 | 0.1; 2.0; 1.0; 0.4 |
+| CPU s/GB: replicas; object servers | 18 to 23; 0 | -2 to 2; 12 to 14 |
+| CPU s/GB: nodes without workers; archiver | 7 to 10; 1 to 4 | 11 to 12; 4 to 5 |
+| Their sum | 26 to 36 | 27 to 32 |
+| A deposit's median, idle and during the uploads | 0.11 to 0.12 s; 0.14 s | 0.09 to 0.10 s; 0.10 s |
+| Its 99th percentile during the uploads, from 0.13 to 0.27 s when idle | 0.30 to 0.66 s | 0.65 to 0.97 s |
+
+**The gain is in bytes, not in CPU time.** The replicas' work has moved to the object servers, and a node now also encrypts, hashes again and sends two copies. A node's files of chunks are deleted before the kernel writes them.
+
+**Deposits' tail first got worse**, because the archiver copied all 40 objects of a new task at once. With three at a time, the 99th percentile was 0.46 and 0.51 s, against 0.89 and 0.78 s in alternating runs, and the 97th 0.34 and 0.32 s against 0.60 and 0.63 s.
+That is still about three times the idle figure, and the aim was 1.2. With only chunks at 49 MB/s, which the archiver does not copy, one run had 0.45 s against 0.24 s when idle, and 0.5.0 had 0.25 s against 0.22 s.
+The servers' `fsync` calls on the shared disk are the likely cause; a run with separate disks and cores has not been made.
+
+A task of eleven chunks takes 18 calls of the store and five worker jobs. Chunks add no call, except one publication for each quarter second of their upload. Validation and standardization are now one job.
 
 ## What failed, and what remains
 
@@ -49,7 +68,7 @@ RESULTS
 - The second pass of a restore skipped a group that an import had sold since the first pass. A test of imported payments found it.
 - An upload in another `dtype` replaces a task's objects. The former ones were first erased at once, so a restore to an earlier time lost the task.
 - Sellers' evidence stays in the store. It is written once for each listing and is never erased, and quotes would depend on the object store.
-- A task with one changed row early in its table still uploads almost all chunks again if rows are added or removed there.
+- Adding or removing a row still changes every later chunk, so those are uploaded and stored again.
 
 ## The migration
 

@@ -45,6 +45,9 @@ from lattice_exchange.store.groups.records import (
 )
 
 _RETRY_DELAY_SECONDS = 2.0
+# A burst of all objects of a new upload would delay the commits that payments wait for
+# (journal/task-objects.md). A backlog still uses all slots, because it has many groups.
+_BACKGROUND_COPY_COUNT = 3
 
 _logger = structlog.get_logger()
 
@@ -100,7 +103,7 @@ class GroupCopier:
             unknown_ids.discard(group.group_id)
         await map_concurrently(self._follow_tombstone, unknown_ids, CONCURRENT_REQUEST_COUNT)
 
-    async def process_backlog(self) -> None:
+    async def process_backlog(self, copies_per_group: int = CONCURRENT_REQUEST_COUNT) -> None:
         """Copy and erase groups until none remain, or raise the first error afterwards."""
         failures: dict[str, tuple[Group | None, LatticeError]] = {}
 
@@ -116,7 +119,7 @@ class GroupCopier:
                     await self._archived.erase_key(group_id)
                     await self._archived.erase_objects(group_id)
                 else:
-                    await self._copy_group(group, self._backlog_slots)
+                    await self._copy_group(group, self._backlog_slots, copies_per_group)
             except LatticeError as error:  # On a full disk, an erasure must still get its turn.
                 failures[group_id] = group, error
 
@@ -131,7 +134,7 @@ class GroupCopier:
         while await self._has_backlog.wait():
             self._has_backlog.clear()
             try:
-                await self.process_backlog()
+                await self.process_backlog(_BACKGROUND_COPY_COUNT)
             except LatticeError as error:
                 _logger.warning("groups_not_archived", count=len(self._backlog), error=str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
@@ -169,7 +172,9 @@ class GroupCopier:
         except (ObjectNotFoundError, ObjectUnavailableError):
             pass
 
-    async def _copy_group(self, group: Group, slots: asyncio.Semaphore) -> None:
+    async def _copy_group(
+        self, group: Group, slots: asyncio.Semaphore, copy_count: int = CONCURRENT_REQUEST_COUNT
+    ) -> None:
         async def copy_object(name: str) -> None:
             async with slots:
                 if not await self._copy_object(name) and group.status is GroupStatus.SOLD:
@@ -177,7 +182,7 @@ class GroupCopier:
 
         names = await self._archived.list_missing_names(group)
         object_names = [name for name in names if name != group.key_name]
-        await map_concurrently(copy_object, object_names, CONCURRENT_REQUEST_COUNT)
+        await map_concurrently(copy_object, object_names, copy_count)
         if group.key_name in names:
             await copy_object(group.key_name)
 
