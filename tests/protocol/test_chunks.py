@@ -12,6 +12,7 @@ from lattice_exchange.protocol.api_quotes import TaskRequest, encode_task_reques
 from lattice_exchange.protocol.chunks import (
     derive_task_id,
     iterate_chunk_values,
+    split_dataset,
     split_request,
 )
 from lattice_exchange.protocol.errors import LatticeError
@@ -53,3 +54,14 @@ def test_dataset_cannot_have_both_features_and_chunks():
 
     with pytest.raises(msgspec.ValidationError, match="features must be empty"):
         msgspec.convert(fields, Dataset)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="chunks end at fixed offsets")
+def test_removed_row_changes_few_chunks():
+    features = np.random.default_rng(0).standard_normal((4_096, 1_024), np.float32)
+
+    before, after = (
+        split_dataset(encode_dataset(x, np.arange(len(x)) % 2))[1] for x in (features, features[1:])
+    )
+
+    assert len(after.keys() - before.keys()) <= 2
