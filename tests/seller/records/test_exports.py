@@ -13,6 +13,7 @@ from lattice_exchange.migrations.seller.directory import migrate_data_directory
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.privacy.budget import PURPOSES
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.gateway.seller_messages import Spending
 from lattice_exchange.protocol.gateway.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.changes.batch_removal import discard_batch
 from lattice_exchange.seller.records.enrollment_plan import measure_outdated_sizes
@@ -129,6 +130,22 @@ def test_export_that_a_restore_has_lost_from_the_open_batch_keeps_its_spending(
         assert get_pilot_rho(restored, batch_ids[0]) == 0.5
         with pytest.raises(LatticeError, match="was committed"):
             discard_batch(restored, batch_ids[0])
+
+
+def test_false_checkpoint_that_omits_a_listed_batch_keeps_it_committed(clinic, gateway):  # noqa: F811
+    export_id = add_new_records(clinic.state, 3_000, seed=1, patients=np.arange(3_000)).batch_id
+    clinic.request_commit()
+    gateway.enroll_node(1)
+    accountant = Accountant(clinic.state)
+    unknown_entry = Spending(export_id + 1, "sketch", compute_gaussian_curve(1e-4))
+
+    accountant.merge_remote_checkpoint(
+        msgspec.structs.replace(accountant.report_checkpoint(), spending=(unknown_entry,))
+    )
+
+    with pytest.raises(LatticeError, match="was committed"):
+        discard_batch(clinic.state, export_id)
+    assert clinic.state.get_batch(export_id).is_committed
 
 
 def test_earlier_checkpoint_of_the_open_batch_is_no_restore(state):
@@ -250,3 +267,27 @@ def test_upgrade_merges_many_batches_with_their_spending(clinic, node, gateway):
     assert set(list_budget_numbers(state)) == {1}
     assert not add_selection(state, [2_999], patients=["new"]).inherits_spending
     assert erase_selection(state, batch_ids=[batch_ids[7]]).erased_count == 50
+
+
+@pytest.mark.usefixtures("separate_batches")
+def test_backup_with_unmerged_batches_keeps_them_committed(clinic, node, gateway, tmp_path):  # noqa: F811
+    state, backup_directory = clinic.state, tmp_path / "backup"
+    for index in range(MAX_UNMERGED_BATCH_COUNT + 1):
+        add_selection(state, np.arange(50 * index, 50 * index + 50))
+        if index == MAX_UNMERGED_BATCH_COUNT - 1:
+            clinic.request_commit()
+            gateway.enroll_node(1)
+            clinic.wait_for_listing(300)
+            node.kill()
+            shutil.copytree(state.directory, backup_directory)
+    write_format_4(state)
+    migrate_data_directory(state.directory)
+
+    with closing(SellerState(backup_directory)) as restored:
+        write_format_4(restored)
+        migrate_data_directory(backup_directory)
+        Accountant(restored).merge_remote_checkpoint(Accountant(state).report_checkpoint())
+
+        with pytest.raises(LatticeError, match="was committed"):
+            discard_batch(restored, list_batch_ids(restored)[0])
+        assert all(batch.is_committed for batch in restored.get_all(Batch))

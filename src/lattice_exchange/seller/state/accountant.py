@@ -69,6 +69,7 @@ from lattice_exchange.seller.state.segments import (
     abandon_enrollment,
     cancel_commit,
     close_open_batch,
+    combine_segments,
     get_committed_stop_index,
     list_source_batch_ids,
     list_training_batches,
@@ -450,14 +451,16 @@ class Accountant:
         if lost_ids & self._list_stored_ids():  # A backup with the other batch must see a lost ID.
             entries = _assign_batch(lost.spending, generate_batch_id(0))
             self._store_spending(merge_spending(self._read_checkpoint().spending, entries))
+        listed_ids = combine_segments(self._state.list_segments(*LIVE_STATES)).unit_counts
         for batch in batches:
             is_released = batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids
             if is_released and batch.batch_id in complete_ids:
                 continue
-            if batch.is_committed:  # Its plan assumed a whole budget, and its size is unreleased.
+            # Its plan assumed a whole budget, and its size is unreleased.
+            if batch.is_committed and batch.batch_id not in listed_ids:
                 self._cancel_queued_commit([batch.batch_id], _CANCELLED_COMMIT_PROBLEM)
             self.inherit_lost_spending(batch.batch_id)
-            if is_released and batch.is_buffered:  # The lost history has added exports to it.
+            if is_released:  # The lost batch may be this one, with more exports or merged.
                 self.mark_batches_released({batch.batch_id})
         self._state.put_document(UnreportedBatches(self._get_unreported_ids() - lost_ids))
 
