@@ -19,6 +19,7 @@ from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.market_directory import format_seller_id
 
 _WEEK_COUNT = 156
+_START_TIMEOUT_SECONDS = 120.0
 
 
 def create_first_market(host: Host) -> WorkloadMarket:
@@ -73,4 +74,14 @@ def age_seller(host: Host, index: int) -> None:
     )
     export_file.unlink()
     deployment.start_seller(host, seller_id)
-    deployment.run_lattice("seller", "commit", "--allow-partial", *options)
+
+    def has_committed() -> bool:
+        try:
+            deployment.run_lattice("seller", "commit", "--allow-partial", *options)
+        except RuntimeError as error:
+            if '"unavailable"' not in str(error):  # The node is still starting.
+                raise
+            return False
+        return True
+
+    deployment.wait_until(host, has_committed, _START_TIMEOUT_SECONDS)
