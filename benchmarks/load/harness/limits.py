@@ -1,8 +1,8 @@
 """The least work that a request needs, counted from the definition of its answer.
 
 Only dense matrix products count, in float32. Each count is a lower bound for a design that trains
-the task's model as `docs/concepts/estimates.md` defines it, and measures each offer on all
-validation rows. A design that reuses an earlier task's work can be below it.
+the task's model as `simulation/ground_truth.py` does, and measures each offer on all validation
+rows. A design that takes fewer steps, or reuses an earlier task's work, can be below it.
 """
 
 from dataclasses import dataclass

@@ -84,7 +84,8 @@ class Report:
         for event in self._records[records.SellerEvent]:
             times[event.event].setdefault(event.seller_id, event.time)
         start_time, rows = min(times["started"].values()), []
-        for name, seller_times in times.items():
+        for name in (x for x in ("started", "listed", "piloted") if x in times):
+            seller_times = times[name]
             seconds = np.percentile(list(seller_times.values()), [50, 90, 100]) - start_time
             last_id = max(seller_times, key=seller_times.__getitem__)
             row_count = self._host.market.seller_row_counts[int(last_id[1:])]
@@ -172,7 +173,7 @@ class Report:
     def _format_hosts(self, start_time: float, end_time: float) -> str:
         rows, seconds = [], end_time - start_time
         states = ("computing", "kernel", "disk_wait", "stolen", "idle")
-        for name, increases in self._hosts.get_increases(start_time, end_time).items():
+        for name, increases in sorted(self._hosts.get_increases(start_time, end_time).items()):
             samples = [x for x in self._host_samples[name] if start_time <= x.time <= end_time]
             if not samples:
                 continue
