@@ -93,7 +93,7 @@ def prepare_host(host: Host) -> None:
 def start_host(host: Host) -> None:
     """Start whatever is not running on a prepared host, and then impair its sellers."""
     deployment.start_servers(host)
-    sellers = deployment.list_processes(host, "seller")
+    sellers = [x for x in deployment.list_processes(host, "seller") if x.id in host.seller_ids]
     if sellers and host.workload.day_seconds:
         deployment.start_harness_process(host, "links")
     for record in sellers:

@@ -20,6 +20,7 @@ from lattice_exchange.simulation.market_directory import format_buyer_id, format
 
 TIMEOUT_SECONDS = 3_600.0
 
+_FINAL_STATES = ("listed", "rejected")
 _DEPOSIT_CENTS = 10**11
 _DAILY_QUOTA = 1_000_000
 _STATUS_LIFETIME_SECONDS = 2.0
@@ -67,13 +68,17 @@ def enroll_sellers(host: Host, operator: OperatorClient) -> None:
         for enrollment in filter(Future.done, enrollments):
             enrollment.result()
         for seller_id, status in fetch_statuses(operator).items():
-            events = {"listed": status.state == "listed", "piloted": is_seller_ready(status)}
+            events = {
+                status.state: status.state in _FINAL_STATES,
+                "piloted": is_seller_ready(status),
+            }
             for event in (name for name, has_happened in events.items() if has_happened):
                 if host.is_first_driver and (seller_id, event) not in seen_events:
                     record = SellerEvent(seller_id, event, time.time())
                     append_record(host.results_directory, host.name, record)
                 seen_events.add((seller_id, event))
-        return len(seen_events) == 2 * len(host.seller_ids)
+        finished_ids = {seller_id for seller_id, event in seen_events if event != "listed"}
+        return len(finished_ids) == host.market.spec.seller_count
 
     enroll_seller = partial(_enroll_seller, host, operator, aging.create_first_market(host))
     executor = ThreadPoolExecutor(get_core_count())
@@ -82,6 +87,8 @@ def enroll_sellers(host: Host, operator: OperatorClient) -> None:
         deployment.wait_until(host, are_all_piloted, TIMEOUT_SECONDS)
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
+    rejected_ids = [seller_id for seller_id, event in seen_events if event == "rejected"]
+    host.rejected_sellers_file.write_text("\n".join(rejected_ids))
 
 
 def wait_for_sellers(host: Host, seller_ids: Collection[str]) -> None:
@@ -104,11 +111,8 @@ def wait_for_sellers(host: Host, seller_ids: Collection[str]) -> None:
 
 @ttl_cache(ttl=_STATUS_LIFETIME_SECONDS)
 def fetch_statuses(operator: OperatorClient) -> dict[str, SellerStatus]:
-    """Return the sellers' recent statuses by ID. A rejected seller ends the benchmark."""
-    statuses = {status.seller_id: status for status in operator.get_cluster_status().sellers}
-    if reasons := {x.seller_id: x.reason for x in statuses.values() if x.state == "rejected"}:
-        raise RuntimeError(f"sellers were rejected: {reasons}")
-    return statuses
+    """Return the sellers' recent statuses by ID."""
+    return {status.seller_id: status for status in operator.get_cluster_status().sellers}
 
 
 def is_seller_ready(status: SellerStatus) -> bool:
@@ -149,9 +153,9 @@ def _enroll_seller(
     append_record(host.results_directory, host.name, SellerEvent(seller_id, "started", time.time()))
     deployment.start_seller(host, seller_id)
 
-    def is_listed() -> bool:
+    def has_finished() -> bool:
         status = fetch_statuses(operator).get(seller_id)
-        return status is not None and status.state == "listed"
+        return status is not None and status.state in _FINAL_STATES
 
-    deployment.wait_until(host, is_listed, TIMEOUT_SECONDS)
+    deployment.wait_until(host, has_finished, TIMEOUT_SECONDS)
     table_file.write_bytes(b"")

@@ -51,7 +51,7 @@ async def _change_sellers(host: Host, records: Sequence[Process]) -> None:
 
 async def impair_sellers(host: Host) -> None:
     """Run until the process is terminated. `stop_host` continues the stopped sellers."""
-    sellers = deployment.list_processes(host, "seller")
+    sellers = [x for x in deployment.list_processes(host, "seller") if x.id in host.seller_ids]
     faulty = [record for record in sellers if record.id in host.faulty_seller_ids]
     send_signal(faulty, signal.SIGSTOP)
     await asyncio.gather(

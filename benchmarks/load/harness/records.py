@@ -96,7 +96,7 @@ class Processor(msgspec.Struct, tag=True):
 
 
 class SellerEvent(msgspec.Struct, tag=True):
-    """The first time at which a seller was seen `started`, `listed` or `piloted`."""
+    """The first time at which a seller was seen `started`, `listed`, `piloted` or `rejected`."""
 
     seller_id: str
     event: str

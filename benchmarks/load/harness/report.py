@@ -11,7 +11,7 @@ from benchmarks.load.harness import checks, limits, records, usage
 from benchmarks.load.harness.observer import METRIC_TITLES
 from benchmarks.load.harness.records import Request
 from benchmarks.load.harness.sample import BASELINE_SECONDS, IDLE_SECONDS
-from benchmarks.load.harness.setup import Host
+from benchmarks.load.harness.setup import ONLY_HOST_NAME, Host
 from benchmarks.load.markets.reference_scores import compute_captured_gain
 
 QUOTE_KINDS = ("mix", "search", "budget", "target", "simulated")
@@ -44,6 +44,11 @@ class Report:
         rates = [item.flops_per_second for item in self._records[records.Processor]]
         self._flops_per_second = float(np.mean(rates or [math.nan]))
         self._headlines: list[str] = []
+        layout = host.setup.layout
+        self._has_all_servers = (
+            ONLY_HOST_NAME in self._host_samples
+            or self._host_samples.keys() >= {*layout.node_hosts, *layout.replica_hosts}
+        )
 
     def count_violations(self) -> Counter[str]:
         """Return the number of wrong answers of each kind."""
@@ -93,6 +98,8 @@ class Report:
             last = f"{row_count:,} rows, started at {started_seconds:.0f} s"
             rows.append([name, *(f"{value:.0f}" for value in seconds), last])
         yield _format_table(["Sellers", "Half, s", "90%", "Last", "The last one"], rows)
+        if rejected_count := len(times["rejected"]):
+            yield f"Rejected sellers, which the traffic omits: {rejected_count}."
         end_times = np.percentile(list(times["piloted"].values()), [90, 100])
         yield "Until 90% were piloted:"
         yield self._format_hosts(start_time, end_times[0])
@@ -216,6 +223,9 @@ class Report:
         idle_end_time = min(request.scheduled_at for request in requests) - IDLE_SECONDS / 2
         idle = self._hosts.get_total_increase(idle_end_time - BASELINE_SECONDS, idle_end_time)
         idle_rates = usage.get_server_seconds(idle) / BASELINE_SECONDS
+        if not self._has_all_servers:
+            yield "CPU seconds need the results of every node and replica: see `report --results`."
+            idle_rates *= math.nan
         steps, rows, cpu_seconds = defaultdict(list), [], {}
         for request in requests:
             is_purchase = request.kind.endswith(("payment", "delivery", "renewal"))

@@ -110,6 +110,11 @@ class Host:
         return self.directory / "hosts" / self.name
 
     @property
+    def rejected_sellers_file(self) -> Path:
+        """Lists the market's sellers whose enrollment failed. The traffic omits them."""
+        return self.own_directory / "rejected-sellers.txt"
+
+    @property
     def results_directory(self) -> Path:
         """Holds the records that the report reads. No two hosts write the same file name."""
         return self.directory / "results"
@@ -136,9 +141,11 @@ class Host:
 
     @cached_property
     def seller_ids(self) -> list[str]:
-        """All sellers, the most requested first."""
+        """The listed sellers, the most requested first."""
         indices = np.random.default_rng(0).permutation(self.market.spec.seller_count)
-        return list(map(format_seller_id, indices))
+        file = self.rejected_sellers_file
+        rejected_ids = file.read_text().split() if file.exists() else []
+        return [x for x in map(format_seller_id, indices) if x not in rejected_ids]
 
     @cached_property
     def faulty_seller_ids(self) -> list[str]:
