@@ -3,11 +3,17 @@
 import base64
 import hashlib
 
+import msgspec
 import numpy as np
 import pytest
 
+from lattice_exchange.objects.directory import DirectoryBackend
+from lattice_exchange.objects.names import encode_content
+from lattice_exchange.objects.volume import LIVE_PREFIX
 from lattice_exchange.protocol.gateway.training_messages import TrainingRound, TrainingUpdate
+from lattice_exchange.store.groups.encryption import StorageKey
 from testing.faults.full_run.gateway_traffic import Reply, check_releases
+from testing.faults.full_run.planted_records import decrypt_objects
 from testing.faults.full_run.record_search import RecordSearch
 from testing.faults.history import FaultRecord
 from tests.faults.example_history import build_history
@@ -50,6 +56,22 @@ def test_leak_is_found_at_an_odd_offset(leak, expected_form):
     matches = search.find_matches(NOISE + leak + NOISE, is_text=True)
 
     assert matches == ({("s", expected_form)} if expected_form else set())
+
+
+def test_request_and_its_chunk_are_decrypted_with_a_key_from_another_disk(tmp_path):
+    storage_key, chunk_hash = StorageKey(bytes(32)), hashlib.sha256(NOISE).hexdigest()
+    key, wrapped_key = storage_key.create_group_key()
+    request = msgspec.msgpack.encode({"chunk_hashes": [chunk_hash]})
+    objects = [
+        wrapped_key,
+        key.encrypt_object("request-0", request),
+        key.encrypt_object(storage_key.derive_label("b", chunk_hash), NOISE, chunk_hash),
+    ]
+    directories = [tmp_path / str(index) for index in range(len(objects))]
+    for directory, (name, content) in zip(directories, objects, strict=True):
+        DirectoryBackend(directory).create_object(LIVE_PREFIX + name, encode_content(name, content))
+
+    assert decrypt_objects(directories, storage_key, ["a", "b"]) == [request, NOISE]
 
 
 @pytest.mark.parametrize(

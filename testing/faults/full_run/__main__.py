@@ -78,7 +78,7 @@ def run_faults(
         planted = PlantedRecords(cluster)
         planted.add_stored_records()
         planted.upload_control_records()
-        asyncio.run(record_histories(cluster, seconds, seed))
+        asyncio.run(record_histories(cluster, planted, seconds, seed))
         run_lattice("ledger", "verify", *_get_config_option(cluster, "exchange-0"))
         planted.add_stored_records()
         searches, violations = planted.check_sources()
@@ -93,7 +93,9 @@ def run_faults(
     raise typer.Exit(print_violations(violations))
 
 
-async def record_histories(cluster: LocalCluster, seconds: float, seed: int) -> None:
+async def record_histories(
+    cluster: LocalCluster, planted: PlantedRecords, seconds: float, seed: int
+) -> None:
     """Record the faults and read everything. Then lose all disks, restore, and read it again."""
     records: list[FaultRecord] = []
     injector = PartitionInjector(cluster, records.append, CRASH_TIMEOUT_SECONDS)
@@ -120,6 +122,7 @@ async def record_histories(cluster: LocalCluster, seconds: float, seed: int) -> 
                 )
             await read_final_state()
             shutil.copy(history_file, history_file.with_name(FIRST_HISTORY_FILE_NAME))
+            planted.save_traces()
             async with workload.generate_load(traffic.list_purchase_loops()):
                 await asyncio.sleep(RESTORE_LOAD_SECONDS)
                 records.append(await asyncio.to_thread(restore_archive, cluster))

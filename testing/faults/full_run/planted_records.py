@@ -1,17 +1,26 @@
 """Looks for every seller's records in all that has left the sellers' nodes."""
 
 import asyncio
+import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import aclosing, closing, suppress
 from pathlib import Path
 
 import numpy as np
 
+from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.signing.key_files import load_storage_key
+from lattice_exchange.objects.base import ObjectNotFoundError
+from lattice_exchange.objects.directory import DirectoryBackend
+from lattice_exchange.objects.volume import Volume
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster import LocalCluster
 from lattice_exchange.store.config import load_store_config, open_store
+from lattice_exchange.store.groups.encryption import StorageKey, parse_label
+from lattice_exchange.store.groups.records import KEY_PREFIX, OBJECT_PREFIX, parse_group_id
 from testing.faults.checker import Violation
 from testing.faults.full_run import market as parties
 from testing.faults.full_run.gateway_traffic import iterate_frames
@@ -25,6 +34,8 @@ CONTROL_FORMS = {
     "store": {"features", "ID"},
     "archive": {"features", "ID"},
 }
+# A chunk's hash as a MessagePack string.
+_HASH_PATTERN = re.compile(rb"\xd9\x40([0-9a-f]{64})")
 
 
 class PlantedRecords:
@@ -33,6 +44,7 @@ class PlantedRecords:
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
         self._search = RecordSearch()
+        self._traces: list[bytes] = []
         market = cluster.market
         paths = [parties.get_input_path(market, name) for name in ("appended", "second-schema")]
         for path in [*paths, *map(market.get_seller_path, market.list_seller_ids())]:
@@ -53,6 +65,11 @@ class PlantedRecords:
                 for ids in (index.record_ids, index.patient_ids):
                     self._search.add_keyed_hashes(owner, np.append(ids["exact"], ids["key"]))
                 self._search.add_keyed_hashes(owner, index.identities["fingerprint"])
+
+    def save_traces(self) -> None:
+        """Keep the traces that the nodes' disks hold now, because a restore deletes those disks."""
+        paths = self._cluster.state_directory.glob("exchanges/*/data/**/requests/*.jsonl*")
+        self._traces += [path.read_bytes() for path in paths]
 
     def upload_control_records(self) -> None:
         """Put some of the control seller's records into the store, as a buyer's task."""
@@ -78,10 +95,50 @@ class PlantedRecords:
     def _iterate_sources(self) -> Iterator[tuple[str, bytes]]:
         state, frames = self._cluster.state, iterate_frames(self._cluster.state_directory)
         yield "sellers' traffic", b"".join(x.content for x in frames if x.is_incoming)
-        yield "logs", b"".join(Path(x.log_file).read_bytes() for x in state.list_processes())
-        yield "store", asyncio.run(_read_store(Path(state.get_process("exchange-0").config_file)))
-        paths = (self._cluster.state_directory / "archive").rglob("[!.]*")
-        yield "archive", b"".join(_read_object(path) for path in paths if path.is_file())
+        self.save_traces()
+        logs = [Path(record.log_file).read_bytes() for record in state.list_processes()]
+        yield "logs", b"".join(logs + self._traces)
+        config_file = Path(state.get_process("exchange-0").config_file)
+        key, owner_ids = load_storage_key(load_config(config_file)), list(state.buyer_api_keys)
+        directories = [Path(x.data_directory, "objects") for x in state.list_processes("replica")]
+        objects = decrypt_objects(directories, key, owner_ids)
+        yield "store", b"".join([asyncio.run(_read_store(config_file)), *objects])
+        archive_directory = self._cluster.state_directory / "archive"
+        objects = decrypt_objects([archive_directory], key, owner_ids)
+        paths = filter(Path.is_file, archive_directory.rglob("[!.]*"))
+        yield "archive", b"".join([*map(_read_object, paths), *objects])
+
+
+def decrypt_objects(
+    directories: Sequence[Path], storage_key: StorageKey, owner_ids: Sequence[str]
+) -> list[bytes]:
+    """Return the plaintext of each object in `directories` that `storage_key` can decrypt.
+
+    A chunk also needs its hash, which only a task's request has.
+    """
+    contents, plaintexts = {}, {}
+    for directory in directories:
+        volume = Volume(DirectoryBackend(directory), max_reserve_bytes=0)
+        for name in volume.list_names(""):
+            with suppress(ObjectNotFoundError):  # It was deleted after the listing.
+                contents[name] = volume.read_content(name)
+    keys = {
+        parse_group_id(name): storage_key.unwrap_group_key(parse_group_id(name), contents[name])
+        for name in contents
+        if name.startswith(KEY_PREFIX)
+    }
+    names = {x for x in contents if x.startswith(OBJECT_PREFIX) and parse_group_id(x) in keys}
+
+    def decrypt_contents(secrets_by_label: dict[str, str]) -> None:
+        for name in names - plaintexts.keys():
+            key, secret = keys[parse_group_id(name)], secrets_by_label.get(parse_label(name), "")
+            with suppress(LatticeError):
+                plaintexts[name] = key.decrypt_object(name, contents[name], secret)
+
+    decrypt_contents({})
+    hashes = {x.decode() for text in plaintexts.values() for x in _HASH_PATTERN.findall(text)}
+    decrypt_contents({storage_key.derive_label(x, y): y for x in owner_ids for y in hashes})
+    return list(plaintexts.values())
 
 
 def _get_owner(seller_id: str) -> str:
