@@ -327,11 +327,16 @@ def test_deleted_task_has_one_receipt_and_no_later_quote(calls, expected):
     assert list_broken_promises(calls) == expected
 
 
-def test_payment_follows_no_deletion_and_is_voided_for_no_other_loss():
+def test_payment_follows_no_deletion():
     history = build_history()
     history.calls.append(build_deletion_call(17))
     assert "p1 has bought a deleted task" in [x.message for x in check_history(history)]
 
+
+@pytest.mark.parametrize(("deletion_starts", "expected"), [([], True), ([90], True), ([79], False)])
+def test_payment_is_voided_for_a_lost_task_only_after_its_deletion(deletion_starts, expected):
     history = build_history()
     history.payments[1] = replace(history.payments[1], void_reason="task_lost")
-    assert "deletion" in list_broken_promises(history=history)
+    history.calls.extend(map(build_deletion_call, deletion_starts))
+
+    assert any("false payment.void_reason" in x.message for x in check_history(history)) == expected

@@ -63,10 +63,16 @@ def _check_payments(
     pay_times: dict[str, float],
 ) -> Iterator[Violation]:
     deletion_times = find_deletion_times(history)
-    is_restored = any(fault.kind == RESTORE_KIND for fault in history.faults)
+    restore_time = min(
+        (x.start for x in history.faults if x.kind == RESTORE_KIND), default=math.inf
+    )
+    void_times = defaultdict(lambda: math.inf)
+    for call in (x for x in history.calls if x.payment and x.payment.status == "voided"):
+        void_times[call.payment.payment_id] = min(void_times[call.payment.payment_id], call.end)
     for payment in (x for x in history.payments if x.quote_id in quotes):
         task_id, start = quotes[payment.quote_id].task_id, pay_times[payment.quote_id]
         if payment.status == "settled" and end_times[task_id] < start < math.inf:
             yield Violation("deletion", f"{payment.payment_id} has bought a deleted task")
-        if payment.void_reason == "task_lost" and not (is_restored or task_id in deletion_times):
+        loss_time = min(restore_time, deletion_times.get(task_id, math.inf))
+        if payment.void_reason == "task_lost" and loss_time >= void_times[payment.payment_id]:
             yield Violation("deletion", f"{payment.payment_id} has a false {payment.void_reason=}")

@@ -21,7 +21,7 @@ _VOID_CAUSES = {
     "purpose_not_approved": "{party} no longer approves the sale of its pilots",
     "policy_unconfirmed": "{party} has two nodes whose policies disagree about this sale",
     "pilots_lost": "The exchange's store has lost pilots of {party}; request a new quote",
-    "task_lost": "The quote's task was lost with the exchange's store; create it again",
+    "task_lost": "The quote's task was deleted, or lost with the exchange's store; create it again",
     "reason_lost": "The payment was imported from its receipt, which does not state the cause",
     "hold_expired": "The hold expired before the audits ended",
 }
