@@ -55,3 +55,11 @@ Candidates are fixed before the budget is read, as [before](targets.md), so a bu
 A request prices candidates in the order of those bounds, until the rest cannot win.
 
 The neighbors of the curve's mixes are no longer searched. With nine sellers and 600 validation rows, the curve is 0.45 validation points below the enumeration.
+
+## Results
+
+[Performance](../docs/measurements/performance.md#rankings-searches-and-quotes) has two held-out markets. On the three narrow and wide tuning markets, budgets were -0.08 to +0.23 points from 0.5.0,
+but on the held-out `wide` market they were 0.15 to 0.35 lower, with standard errors of 0.11 to 0.21. That misses the aim of 0.1. More candidates would probably close it, at more time.
+
+`python -m benchmarks.cheating.sellers --in-process --seeds 110 111 --families dermatology teacher` ran on the same evidence in both releases. No cheat's excess gain changed.
+Two earned more: jitter of 0.1 went from 146 to 148, and interpolation from 136 to 139. The others earned the same or up to 2 less, as the honest control did.

@@ -54,3 +54,45 @@ A quote of an earlier method is delivered with the earlier sample, since its sco
 
 8-bit products, and rows that are sampled by the free model's error, took the scan of 400 sellers from 460 to 184 ms at 60 classes, and from 76 to 37 ms at 8.
 The fused score's rank correlation with a seller's test margin rose from 0.47 to 0.55, and from 0.73 to 0.74.
+
+## The estimate of a rare class
+
+These are single sellers on three `screening` buyers, against scikit-learn on their real rows. The change is that of both samples: the buyer's rows and the validation rows.
+
+| Points | Count | Mean absolute error: 0.5.0; now | Interval's width |
+| --- | ---: | --- | --- |
+| Logistic | 12 | 8.2; 5.8 | 34; 32 |
+| MLP | 6 | 11.5; 8.4 | 70; 76 |
+
+Both are still too high on average. No real training was compared at 60 classes.
+
+## What remains
+
+This is a `diagnosis` ranking and a budget of 70% among 396 sellers, which repeat 44, as the mean of six tasks. A bound counts the matrix products at 150 GFLOP/s, and the scan's at six times that.
+
+| Stage | Calls | Ms | Bound | What keeps it there |
+| --- | ---: | ---: | ---: | --- |
+| Logistic surrogates | 44 | 1,780 | 1,000 at 12 gradients | The count. An exact entry takes two fits if its seller has stored counts, and each point of a price needs its cap |
+| The estimator's measurements | 48 | 640 | | About 20 passes over the logits, and a stack |
+| Pilots' logits | 58 sellers | 460 | 300 | 24 of its 82 passes repeat a seller, for its stored counts or after an eviction |
+| The fusion's stacks | 110 | 420 | | Their sources exceed the core's cache |
+| Index scan | 396 sellers | 240 | 60 | Three softmaxes for each seller |
+| Forward selections and Shapley values | 63 | 200 | | One pass over the terms for each mix |
+| MLP surrogates; densities | 4.5; 58 | 150 | | |
+| Other | | 820 | | The teachers' mixtures, the caches' copies and the interpreter |
+| **Total** | | **4,710** | | |
+
+On a new task without a ranking, a search takes 0.97 s, a budget 2.5 and a curve 3.6. The aim for a curve was three searches.
+
+| CPU s of one buyer's two tasks | First search | Ranking | Then a budget |
+| --- | ---: | ---: | ---: |
+| 396 sellers, 3,207 validation rows | 1.2 | 3.0 | 2.1 |
+| 3,960 sellers | 4.0 | 5.6 | 6.0 |
+| 32,070 rows | 5.0 | 12.9 | 21.5 |
+
+With 60 Zipf classes, the smallest has under 400 rows, so no sample applies. A seller's arrays then take over 20 MB, and a budget's sellers exceed the cache.
+A sample for each class would need class weights in the site adaptation and in the covariates. Ten times the classes exceeds the limit of 512, and was not measured.
+
+A replay of `wide`, with a ranking, a search and 40 Zipf quotes for each task, went from 74 to 56 ms a quote. The aim was 0.4 of the time.
+A third of the rest is final estimates, of which a named mix needs two: one for its named sellers, and one for those that are sold. A fifth is new sellers' logits and stacks.
+No term of the estimator was removed, because none was ablated on changed tables.

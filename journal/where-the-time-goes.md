@@ -14,7 +14,7 @@ The shares of the cores are samples of `/proc/stat`. Sending is part of the kern
 | Phase | Time | The limit, and how it is counted | Half, 90% and the last; or the median and p99 | The cores | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | Enrollment of 400 sellers | 178 s | 143 s: its 4,577 core-seconds on 32 cores. The sellers' workers used 3,189, their nodes 445, the exchange's workers 441, the replicas 263 and the nodes 206 | 158, 174 and 178 s. The tail is 4 s | In the first 20 s, 77% idle. Until 160 s, 73 to 94% computing, 4 to 8% in the kernel, and at most 1% waiting for the disk | All sellers share the busy cores, and end together. Single sellers were not examined |
-| Quotes, 901,000 an hour for 120 s | 889,000 an hour, none refused. 81 core-ms each: the workers 66, the replicas 6 and the nodes 5 | 6 ms of [matrix products](../docs/measurements/performance.md#roofline), or 19 million an hour. At 81 core-ms, 1.42 million | 195 and 935 ms | 60% computing, 3% in the kernel, 35% idle, and no wait for the disk. On average a quote waits 34 ms for its selection, 100 for its valuation and 84 for its storage | Not examined |
+| Quotes, 901,000 an hour for 120 s | 889,000 an hour, none refused. 81 core-ms each: the workers 66, the replicas 6 and the nodes 5 | 6 ms of matrix products, or 19 million an hour. At 81 core-ms, 1.42 million | 195 and 935 ms | 60% computing, 3% in the kernel, 35% idle, and no wait for the disk. On average a quote waits 34 ms for its selection, 100 for its valuation and 84 for its storage | Not examined |
 | New tasks, in that period | | Not counted. Their first ranking takes 0.3 s in one process | 1.2 and 3.8 s | The same | Not examined |
 | Settlements, 10 in that period | | Not counted | 0.97 and 1.36 s | The same | Too few for a tail |
 | Quotes, 2.3 million an hour for 20 s | 1.33 million an hour, with 1,994 unfinished | 1.42 million, as above | 3.1 and 22 s | Not recorded | They waited in the overload's queue |

@@ -217,7 +217,7 @@ class QuoteService:
             return await selection.snapshot.run_with_profiles(selection.available_ids, run_job)
 
     def _is_first_screening(self, cached: CachedTask, selection: SellerSelection) -> bool:
-        """A new task's first search does a ranking's work, which costs about ten quotes.
+        """A new task's first search scans the index and fuses about 30 sellers.
 
         An older task without results has moved to this node, so its buyer has already waited.
         """

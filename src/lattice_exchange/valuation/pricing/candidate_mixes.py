@@ -87,7 +87,7 @@ def estimate_mix_bias(mix: CandidateMix, mixes: Iterable[CandidateMix]) -> float
 
 
 class CandidateMixes:
-    """Every mix of a few sellers, or about 60 mixes of more."""
+    """Every mix of a few sellers, or up to about 70 mixes of more."""
 
     def __init__(
         self,
