@@ -65,7 +65,7 @@ RAW_DECODER_COUNTS = {
     # An archive's commit: this file.
     "recovery.archive.runs": 2,
     # A signed document and a delivered model: `test_unknown_versions.py`.
-    "cli.buyer": 1,
+    "cli.buyer": 2,
     "recovery.receipt_import": 1,
     "models.export": 1,
     # Class names and frequencies in the metadata of a user's file, which other tools write.

@@ -278,3 +278,8 @@ def test_task_is_deleted_after_a_confirmation_and_its_quote_stays_readable(clust
     assert task not in list(client.iterate_tasks())
     page.goto(f"/console/quotes/{quote.quote_id}")
     expect(page.get_by_role("heading", name="Quote for a deleted task")).to_be_visible()
+    expect(page.get_by_role("heading", name="Quote for a deleted task")).to_contain_text(
+        "task deleted"
+    )
+    assert quote.lines
+    expect(page.get_by_role("button", name="from escrow")).to_have_count(0)

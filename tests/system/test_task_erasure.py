@@ -1,5 +1,6 @@
 """A deletion through the SDK and the command line, on replicas with an archive and a backup."""
 
+import json
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -110,7 +111,7 @@ def test_no_disk_archive_or_backup_yields_a_row_of_a_deleted_task(cluster, tmp_p
     shutil.rmtree(backup)
 
 
-def test_command_deletes_a_task_and_prints_its_signed_receipt(cluster):
+def test_command_deletes_a_task_and_prints_its_signed_receipt(cluster, tmp_path):
     with cluster.create_client("b0001") as client:
         task = create_buyer_task(cluster, client)
         state = cluster.state
@@ -122,3 +123,12 @@ def test_command_deletes_a_task_and_prints_its_signed_receipt(cluster):
         signed = msgspec.convert(output["signed"], SignedDocument)
         receipt = verify_deletion_receipt(signed, client.get_public_key(), client.get_key_ring())
         assert (receipt.task_id, list(client.iterate_tasks())) == (task.task_id, [])
+        public_key = client.get_public_key().hex()
+
+    path = tmp_path / "receipt.json"
+    command = "buyer", *options, "verify", path, "--public-key", public_key
+    for saved_fields in (output, {"signed": output["signed"]}):  # The latter is the console's.
+        path.write_text(json.dumps(saved_fields))
+        assert run_lattice_json(*command) == output
+    path.write_text(json.dumps(output | {"task_id": "task_other"}))
+    assert "invalid_signature" in run_lattice(*command, check=False).stderr

@@ -40,8 +40,10 @@ from lattice_exchange.cli.output import (
 )
 from lattice_exchange.client import (
     Client,
+    DeletionReceipt,
     Provenance,
     Quote,
+    verify_deletion_receipt,
     verify_provenance,
     verify_quote,
     verify_receipt,
@@ -98,11 +100,18 @@ _HISTORY_FIELDS = {
 
 
 class SavedResult(msgspec.Struct):
-    """The signed part of the `--json` output of `quote`, `pay` or `provenance`."""
+    """The signed part of the `--json` output of `quote`, `pay`, `provenance` or `delete-task`."""
 
     signed: SignedDocument | None = None
     receipt: SignedDocument | None = None
     signed_provenance: SignedDocument | None = None
+
+    @property
+    def is_deletion_receipt(self) -> bool:
+        """Whether the unverified payload of `signed` has the form of a `DeletionReceipt`."""
+        with suppress(ValueError, RecursionError, TypeError):
+            return self.signed is not None and "deleted_at" in json.loads(self.signed.payload)
+        return False
 
 
 @app.command("schema")
@@ -196,6 +205,10 @@ def create_task(
 def delete_task(context: typer.Context, task_id: str, as_json: JsonOption = False) -> None:
     """Erase a task's rows and labels. With --json, the output includes the signed receipt."""
     receipt = connect_client(context, Client).delete_task(task_id)
+    _print_deletion_receipt(receipt, as_json=as_json)
+
+
+def _print_deletion_receipt(receipt: DeletionReceipt, *, as_json: bool) -> None:
     fields = ["task_id", "deleted_at"]
     fields += [name for name in ("remaining_copies", "plaintext_before") if getattr(receipt, name)]
     print_result(receipt, as_json=as_json, text_fields=fields)
@@ -458,7 +471,8 @@ def print_key_ring(context: typer.Context) -> None:
 def verify_file(
     context: typer.Context,
     file: Annotated[
-        Path, typer.Argument(help="The --json output of `quote`, `pay` or `provenance`.")
+        Path,
+        typer.Argument(help="The --json output of `quote`, `pay`, `provenance` or `delete-task`."),
     ],
     public_key: Annotated[
         bytes, typer.Option(parser=bytes.fromhex, metavar="HEX", help="From `public-key`.")
@@ -496,6 +510,11 @@ def verify_file(
         raise LatticeError(
             ErrorCode.INVALID_FILE, f"--model needs a provenance, which {file} lacks"
         )
+    elif saved.signed is not None and saved.is_deletion_receipt:
+        deletion = verify_deletion_receipt(saved.signed, public_key, key_ring)
+        _require_signed_fields(fields, deletion)
+        _print_unsigned_names(_find_unsigned_names(deletion, fields))
+        _print_deletion_receipt(deletion, as_json=as_json)
     elif saved.signed is not None:
         _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key, key_ring))
         _print_unsigned_names(_find_unsigned_names(quote, fields))

@@ -152,7 +152,8 @@ def show_share_progress(description: str) -> Iterator[Callable[[float], None]]:
 def _get_field(fields: Mapping[str, object], name: str) -> object:
     """Return a field, as a date if it is a Unix time."""
     value = fields.get(name)
-    return format_time(value) if name.endswith("_at") and isinstance(value, float) else value
+    is_time = name.endswith(("_at", "_before"))
+    return format_time(value) if is_time and isinstance(value, float) else value
 
 
 def _encode_path(value: Any) -> str:

@@ -8,7 +8,7 @@ from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.ledger.credit_rules import find_credit_conflict
 from lattice_exchange.ledger.types import Listing, Payment, PaymentStatus, derive_payment_id
 from lattice_exchange.protocol.api_quotes import QUOTE_FORMAT_VERSION, Quote
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, suppress_error
 
 _PAYMENT_STATES = {
     PaymentStatus.HELD: "in_escrow",
@@ -26,6 +26,7 @@ class QuoteState:
     replaced_seller_ids: list[str]
     is_expired: bool
     conflict: LatticeError | None
+    has_task: bool
 
     @property
     def name(self) -> str:
@@ -36,6 +37,8 @@ class QuoteState:
             return "nothing_to_buy"
         if self.is_expired:
             return "expired"
+        if not self.has_task:
+            return "task_deleted"
         if self.replaced_seller_ids:
             return "replaced"
         if self.conflict is None:
@@ -52,13 +55,29 @@ async def read_quote_states(services: ApiServices, quotes: Sequence[Quote]) -> l
     payments = await asyncio.gather(
         *(ledger.get_payment(derive_payment_id(quote.quote_id)) for quote in quotes)
     )
+    task_ids = await _find_stored_task_ids(services, quotes)
     now = services.clock()
     return [
         QuoteState(
-            quote, payment, _list_replaced_ids(quote, listings), quote.expires_at < now, conflict
+            quote,
+            payment,
+            _list_replaced_ids(quote, listings),
+            quote.expires_at < now,
+            conflict,
+            has_task=quote.task_id in task_ids,
         )
         for quote, payment, conflict in zip(quotes, payments, conflicts, strict=True)
     ]
+
+
+async def _find_stored_task_ids(services: ApiServices, quotes: Sequence[Quote]) -> set[str]:
+    async def find_task_id(buyer_id: str, task_id: str) -> str | None:
+        with suppress_error(ErrorCode.NOT_FOUND):
+            return (await services.tasks.get_task(buyer_id, task_id)).task_id
+        return None
+
+    keys = {(quote.buyer_id, quote.task_id) for quote in quotes}
+    return set(filter(None, await asyncio.gather(*(find_task_id(*key) for key in keys))))
 
 
 async def _find_conflict(services: ApiServices, quote: Quote) -> LatticeError | None:
