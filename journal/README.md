@@ -86,6 +86,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [An index of all sellers, and profiles on demand](market-index.md)
 - [Profiles that fit in the default cache](profile-size.md)
 - [A seller's change touches only that seller](seller-changes.md)
+- [The cost of a profile with many classes](profile-cost.md)
 - [A review of credit, quotes and delivered models](purchases-review.md)
 - [Serving quotes from any node](quote-serving.md)
 - [Keeping quotes and tasks away from the ledger](quote-traffic.md)

@@ -50,7 +50,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up, with a quarter as much for sellers' synthetic tables.
         profile_cache_bytes: Disk space for sellers' profiles, of which each takes about 0.5 MB at
-            768 features. The others are fetched from other nodes, or built, when they are needed.
+            768 features and 8 classes. Others are fetched or built when they are needed.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
         slow_request_seconds: The trace of a request that takes this long is kept on disk.
@@ -88,7 +88,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     buyer_process_ports: tuple[tuple[Port, Port], ...] = ()
     process_role: ProcessRole = "all"
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
-    profile_cache_bytes: PositiveInt = 2_400_000_000
+    profile_cache_bytes: PositiveInt = 4_000_000_000
     max_queue_seconds: PositiveFloat = 2.5
     request_timeout_seconds: PositiveFloat = 120.0
     slow_request_seconds: PositiveFloat = 1.0

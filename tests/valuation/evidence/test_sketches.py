@@ -18,8 +18,12 @@ from lattice_exchange.valuation.statistics.distance import (
     embed_moments,
     shorten_embedding,
 )
-from lattice_exchange.valuation.statistics.moments import measure_moments
-from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
+from lattice_exchange.valuation.statistics.sketch import (
+    decode_sketch,
+    denoise_moments,
+    shrink_symmetric_matrix,
+)
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows, train_surrogate
 
 DIMENSION = 16
@@ -165,6 +169,35 @@ def test_surrogate_of_hundreds_of_classes_is_nearly_as_accurate_as_training():
         for x in (weights, trained_weights)
     )
     assert accuracy > trained_accuracy - 0.02
+
+
+@pytest.mark.parametrize("class_count", [6, 130])
+def test_surrogate_ignores_the_moments_of_an_absent_class(class_count):
+    rng, labels = np.random.default_rng(0), np.arange(3_000) % 3
+    rows = (rng.standard_normal((3, 8))[labels] + rng.standard_normal((3_000, 8))).astype("f4")
+    own_rows = ObservedRows(append_bias_column(rows[:3]), labels[:3], np.eye(9, dtype="f4"))
+    moments = measure_moments(rows, labels, class_count)
+    other = ClassMoments(moments.counts, moments.means.copy(), moments.covariances.copy())
+    other.means[3:], other.covariances[3:] = 1e3, -1e3
+
+    weights = [
+        train_surrogate(x, own_rows, np.zeros((class_count, 9), "f4")) for x in (moments, other)
+    ]
+
+    np.testing.assert_array_equal(*weights)
+    assert (append_bias_column(rows) @ weights[0].T).argmax(axis=1).max() == 2
+
+
+@pytest.mark.parametrize("spike", [0.0, 30.0, -30.0])
+def test_shrinkage_keeps_only_the_eigenvalues_outside_the_noise(spike):
+    noise = np.random.default_rng(0).normal(0, 0.5**0.5, (64, 64))
+    signal = np.diag([spike] + [0.0] * 63)
+
+    shrunk = shrink_symmetric_matrix(signal + noise + noise.T, 1.0)
+
+    eigenvalues = sorted(np.linalg.eigvalsh(shrunk), key=abs)
+    assert eigenvalues[-1] == pytest.approx(spike, abs=5)
+    assert abs(eigenvalues[-2]) < 1
 
 
 def test_a_sketch_without_rows_is_refused():

@@ -73,11 +73,13 @@ def _draw_seller_rows(
     rng, share = np.random.default_rng(0), min(max_row_count / mix.class_row_counts.sum(), 1)
     shapes = [_measure_class_shape(task, label) for label in range(len(task.class_groups))]
     for profile, row_weight in zip(mix.profiles, mix.row_weights, strict=True):
-        factors = profile.synthetic_table.source.factors.restore_matrices()
-        for label in np.flatnonzero(profile.class_row_counts):
+        source = profile.synthetic_table.source
+        for label, factor in zip(
+            source.factor_labels, source.factors.restore_matrices(), strict=True
+        ):
             count, (offset, scales) = profile.class_row_counts[label], shapes[label]
             row_count = int(np.ceil(share * count))
-            deviations = rng.standard_normal((row_count, len(offset))) @ factors[label].T
+            deviations = rng.standard_normal((row_count, len(offset))) @ factor.T
             deviations *= rng.choice(scales, (row_count, 1))
             yield (
                 (profile.moments.means[label] + offset + deviations).astype(np.float32),

@@ -1,7 +1,7 @@
 """Everything known about one commitment, in the form that valuations read."""
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -19,6 +19,7 @@ from lattice_exchange.valuation.market.pilot_mixing import PilotMixing
 from lattice_exchange.valuation.market.synthetic_table import SyntheticTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import (
     Teacher,
+    build_linear_model,
     build_pilot_teachers,
     build_teachers,
     measure_error_rate,
@@ -38,7 +39,6 @@ from lattice_exchange.valuation.pilots.models import (
     PilotModel,
     SellerPilots,
     build_seller_pilots,
-    train_moments_model,
 )
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
@@ -185,91 +185,104 @@ def build_seller_profile(
     pilots: Sequence[PilotResult],
     segments: Sequence[tuple[int, ReleasedSketch]] = (),
     pilot_sketches: Mapping[str, ReleasedSketch] | None = None,
-    class_row_counts: FloatArray | None = None,
+    count_stored_rows: Callable[[FloatArray], FloatArray | None] = lambda _: None,
 ) -> SellerProfile:
     """Denoise `sketch` and attach the best pilot of each kind that ran on this commitment alone.
 
     `segments` are the parts of `sketch`. See `build_table_splits`. `pilot_sketches` has, by pilot
-    ID, the part of `sketch` that a pilot from before an append trained on. `class_row_counts`
-    replaces its counts, but not its noise.
+    ID, the part of `sketch` that a pilot from before an append trained on. `count_stored_rows`
+    maps its counts to those of `stored_profile`, or to None if there is none.
 
     Raises:
         LatticeError: `numerical_failure` if the sketch gives no finite model.
     """
-    noisy = decode_sketch(sketch)
-    moments = denoise_moments(noisy, prior)
+    noisy, task, pilot_sketches = decode_sketch(sketch), context.operator_task, pilot_sketches or {}
+    sketched = denoise_moments(noisy, prior)
     # Neither the sketch's model nor the test for copies depends on other sellers.
     own_moments = denoise_moments(noisy, context.reference_moments)
     fingerprint = build_fingerprint(noisy, own_moments, context.reference_moments)
-    if class_row_counts is not None:
-        moments = ClassMoments(class_row_counts, moments.means, moments.covariances)
-    operator_task = context.operator_task
-    weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
+    table_splits = build_table_splits(segments, own_moments, context.reference_moments)
+    is_public = is_reference_copy(fingerprint, context.reference_table_moments)
+    is_public = is_public or is_within_spans(noisy, context.reference_spans)
+    own_weights = train_surrogate(own_moments, task.train, task.baseline_weights)
+    sketch_model = build_linear_model(own_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
-    seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
-    class_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
-    share_errors = _compute_share_errors(seller_pilots, moments, prior, pilot_sketches)
-    if sketch.erased_share <= MAX_ERASED_SHARE:
-        class_masks |= _exclude_unlearned_classes(seller_pilots, moments, share_errors, class_masks)
-    untrained_share = compute_linear_untrained_share(seller_pilots, sketch, pilot_sketches or {})
-    teachers = build_teachers(moments, weights, seller_pilots, class_masks, untrained_share)
-    teachers |= build_confused_teachers(context, prior, seller_pilots, sketch, pilot_sketches or {})
-    error_rates = estimate_error_rates(seller_pilots)
-    sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
-    pilot_teachers = None
-    if (
-        sketch.erased_share > MAX_ERASED_SHARE
-        and error_rates is not None
-        and not class_masks
-        and (pilot_teachers := build_pilot_teachers(moments, weights, seller_pilots))
-    ):
-        teachers, sketch_error_rate = pilot_teachers, error_rates.overall
-    error_share = estimate_appended_error_share(seller_pilots, sketch, pilot_sketches or {})
-    sketch_model = train_moments_model(context, own_moments)
+    seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), sketched.means)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
-    class_row_counts = moments.counts
-    table = draw_synthetic_table(moments, class_row_counts, teachers["logistic_regression"])
-    return SellerProfile(
-        seller_id=seller_id,
-        commitment_id=commitment_id,
-        listing_sequence=listing_sequence,
-        evidence_id=f"{commitment_id}-{_hash_evidence(moments, seller_pilots)}",
-        row_count=sketch.credited_row_count,
-        moments=ClassMeans(moments.counts, moments.means),
-        fingerprint=fingerprint,
-        table_splits=build_table_splits(segments, own_moments, context.reference_moments),
-        is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments)
-        or is_within_spans(noisy, context.reference_spans),
-        class_row_counts=class_row_counts,
-        sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
-        erased_share=sketch.erased_share,
-        erased_counts=sketch.erased_counts,
-        saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
-        variance_bound=compute_variance_bound(noisy),
-        linear_untrained_share=untrained_share,
-        mlp_untrained_share=compute_mlp_untrained_share(
-            seller_pilots, sketch, pilot_sketches or {}
-        ),
-        sketch_error_rate=sketch_error_rate,
-        is_sketch_refuted=pilot_teachers is not None,
-        quantized_embedding=QuantizedEmbedding.from_embedding(embed_moments(moments)),
-        density=SiteDensity.from_moments(moments),
-        teachers=teachers,
-        pilot_mixings={
-            kind: PilotMixing.from_teacher(teacher, seller_pilots)
-            for kind, teacher in teachers.items()
-        },
-        synthetic_table=table,
-        quadratic_classifier=QuadraticClassifier.from_rows(
-            table.restore_inputs(), table.labels, class_row_counts, max(RANKS)
-        ),
-        error_rates=error_rates and error_rates.add_random_labels(error_share, moments.shares),
-        appended_error_share=error_share,
-        operator_gain=measure_operator_gain(context, linear_models, moments.counts),
-        pilot_share_errors=share_errors,
-        pilots=seller_pilots,
-        sketch_model=sketch_model,
+    trained_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches)
+    untrained_share = compute_linear_untrained_share(seller_pilots, sketch, pilot_sketches)
+    confused_teachers = build_confused_teachers(
+        context, prior, seller_pilots, sketch, pilot_sketches
     )
+    error_rates = estimate_error_rates(seller_pilots)
+    error_share = estimate_appended_error_share(seller_pilots, sketch, pilot_sketches)
+    saturated_share = _compute_saturated_share(context, [x for _, x in segments] or [sketch])
+
+    def build_profile(moments: ClassMoments, weights: FloatArray) -> SellerProfile:
+        class_masks = dict(trained_masks)
+        share_errors = _compute_share_errors(seller_pilots, moments, prior, pilot_sketches)
+        if sketch.erased_share <= MAX_ERASED_SHARE:
+            class_masks |= _exclude_unlearned_classes(
+                seller_pilots, moments, share_errors, class_masks
+            )
+        teachers = build_teachers(moments, weights, seller_pilots, class_masks, untrained_share)
+        teachers |= confused_teachers
+        sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
+        pilot_teachers = None
+        if (
+            sketch.erased_share > MAX_ERASED_SHARE
+            and error_rates is not None
+            and not class_masks
+            and (pilot_teachers := build_pilot_teachers(moments, weights, seller_pilots))
+        ):
+            teachers, sketch_error_rate = pilot_teachers, error_rates.overall
+        table = draw_synthetic_table(moments, moments.counts, teachers["logistic_regression"])
+        return SellerProfile(
+            seller_id=seller_id,
+            commitment_id=commitment_id,
+            listing_sequence=listing_sequence,
+            evidence_id=f"{commitment_id}-{_hash_evidence(moments, seller_pilots)}",
+            row_count=sketch.credited_row_count,
+            moments=ClassMeans(moments.counts, moments.means),
+            fingerprint=fingerprint,
+            table_splits=table_splits,
+            is_reference_copy=is_public,
+            class_row_counts=moments.counts,
+            sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
+            erased_share=sketch.erased_share,
+            erased_counts=sketch.erased_counts,
+            saturated_share=saturated_share,
+            variance_bound=compute_variance_bound(noisy),
+            linear_untrained_share=untrained_share,
+            mlp_untrained_share=compute_mlp_untrained_share(seller_pilots, sketch, pilot_sketches),
+            sketch_error_rate=sketch_error_rate,
+            is_sketch_refuted=pilot_teachers is not None,
+            quantized_embedding=QuantizedEmbedding.from_embedding(embed_moments(moments)),
+            density=SiteDensity.from_moments(moments),
+            teachers=teachers,
+            pilot_mixings={
+                kind: PilotMixing.from_teacher(teacher, seller_pilots)
+                for kind, teacher in teachers.items()
+            },
+            synthetic_table=table,
+            quadratic_classifier=QuadraticClassifier.from_rows(
+                table.restore_inputs(), table.labels, moments.counts, max(RANKS)
+            ),
+            error_rates=error_rates and error_rates.add_random_labels(error_share, moments.shares),
+            appended_error_share=error_share,
+            operator_gain=measure_operator_gain(context, linear_models, moments.counts),
+            pilot_share_errors=share_errors,
+            pilots=seller_pilots,
+            sketch_model=sketch_model,
+        )
+
+    weights = train_surrogate(sketched, task.train, own_weights)
+    profile = build_profile(sketched, weights)
+    if (counts := count_stored_rows(sketched.counts)) is None:
+        return profile
+    stored = replace(sketched, counts=counts)
+    stored_weights = train_surrogate(stored, task.train, weights)
+    return replace(profile, stored_profile=build_profile(stored, stored_weights))
 
 
 def _compute_saturated_share(context: MarketContext, segments: Sequence[ReleasedSketch]) -> float:
@@ -292,11 +305,11 @@ def _compute_share_errors(
     pilots: SellerPilots,
     moments: ClassMoments,
     prior: ClassMoments,
-    pilot_sketches: Mapping[str, ReleasedSketch] | None,
+    pilot_sketches: Mapping[str, ReleasedSketch],
 ) -> dict[ModelKind, float]:
     errors: dict[ModelKind, float] = {}
     for kind, pilot in pilots.get_models().items():
-        sketch = (pilot_sketches or {}).get(pilot.pilot_id)
+        sketch = pilot_sketches.get(pilot.pilot_id)
         trained = moments if sketch is None else denoise_moments(decode_sketch(sketch), prior)
         errors[kind] = compute_share_error(trained, pilot.architecture, pilot.parameters)
     return errors

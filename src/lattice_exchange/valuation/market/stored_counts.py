@@ -1,7 +1,7 @@
 """The rows of each class in a seller's whole table, of which its sketches may read only a part."""
 
 from collections.abc import Callable
-from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -18,10 +18,7 @@ def build_profile_with_counts(
     build_profile: Callable[..., SellerProfile], stored: StoredCounts | None
 ) -> SellerProfile:
     """Call `build_profile`, a bound `build_seller_profile`, and add its `stored_profile`."""
-    profile = build_profile()
-    if (counts := estimate_class_row_counts(profile.class_row_counts, stored)) is None:
-        return profile
-    return replace(profile, stored_profile=build_profile(class_row_counts=counts))
+    return build_profile(count_stored_rows=partial(estimate_class_row_counts, stored=stored))
 
 
 def estimate_class_row_counts(

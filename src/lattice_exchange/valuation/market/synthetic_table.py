@@ -79,11 +79,12 @@ class QuantizedTable(NamedTuple):
 
 
 class _TableSource(NamedTuple):
-    """Determines a table's inputs. `factors` are the classes' Cholesky factors."""
+    """Determines a table's inputs. `factors` are the Cholesky factors of `factor_labels`."""
 
     labels: NDArray[np.int16]
     means: FloatArray
     factors: QuantizedTriangles
+    factor_labels: IntArray
 
     def draw_inputs(self) -> NDArray[np.int8]:
         """Return `QuantizedTable.inputs`. A class's consecutive rows form antithetic pairs."""
@@ -93,7 +94,7 @@ class _TableSource(NamedTuple):
         bounds = np.concatenate([[0], np.cumsum(pair_counts)])
         factors = self.factors._replace(steps=self.factors.steps * np.float32(scale))
         deviations = np.empty((dimension, bounds[-1]), np.float32)
-        for label, factor in enumerate(factors.restore_matrices()):
+        for label, factor in zip(self.factor_labels, factors.restore_matrices(), strict=True):
             first_index = label * _BASIS_STRIDE * len(normals) // _BASIS_COUNT
             indices = np.arange(first_index, first_index + pair_counts[label])
             rows = normals.take(indices, axis=0, mode="wrap")
@@ -166,8 +167,11 @@ def draw_synthetic_table(
     row_count += -row_count % (2 * BLOCK_ROW_COUNT)
     bounds = np.cumsum(np.sqrt(class_row_counts))
     labels = np.searchsorted(bounds / bounds[-1], (np.arange(row_count) + 0.5) / _GOLDEN_RATIO % 1)
-    factors = QuantizedTriangles.from_matrices(moments.compute_cholesky_factors(), np.int8)
-    source = _TableSource(labels.astype(np.int16), pack_floats(moments.means), factors)
+    listed_labels = np.flatnonzero(class_row_counts)
+    factors = QuantizedTriangles.from_matrices(moments.cholesky_factors[listed_labels], np.int8)
+    source = _TableSource(
+        labels.astype(np.int16), pack_floats(moments.means), factors, listed_labels
+    )
     inputs = _restore_inputs(source.draw_inputs(), dimension)
     row_masses = class_row_counts[labels] / np.bincount(labels)[labels]
     masses = teacher.predict(inputs) * row_masses.astype(np.float32)
@@ -177,7 +181,7 @@ def draw_synthetic_table(
 
 
 def _compute_digest(source: _TableSource, moment: QuantizedTriangles) -> bytes:
-    arrays = source.labels, source.means, *source.factors, *moment
+    arrays = source.labels, source.means, *source.factors, source.factor_labels, *moment
     return xxh3_128_digest(b"".join(array.data for array in arrays))
 
 

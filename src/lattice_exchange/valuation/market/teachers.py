@@ -108,7 +108,7 @@ def build_teachers(
         if np.count_nonzero(mask) > 1
     }
     offsets = sample.class_offsets
-    linear = _build_linear_model(sketch_weights)
+    linear = build_linear_model(sketch_weights)
     if pilots.linear is not None and (trained := trained_samples.get("logistic_regression")):
         scale = _LINEAR_PILOT_SHARE / trained.compute_unit_scale(linear)
         pilot = trained.normalize_model(pilots.linear, scale)
@@ -150,7 +150,7 @@ def build_pilot_teachers(
     def measure_sketch_error_rate(model: FullWidthModel) -> float:
         return measure_error_rate(Teacher((model,), sample.class_offsets), moments)
 
-    sketch_rate = measure_sketch_error_rate(_build_linear_model(sketch_weights))
+    sketch_rate = measure_sketch_error_rate(build_linear_model(sketch_weights))
     max_rate = sketch_rate + _MAX_ERROR_RATE_EXCESS
     has_moved = measure_sketch_error_rate(linear_pilot) > max_rate
     error_rate, pilot = read_histogram(linear_pilot.label_counts).overall, linear_pilot
@@ -251,7 +251,8 @@ class _SketchSample:
         return logits * np.float32(scale), scale
 
 
-def _build_linear_model(weights: FloatArray) -> FullWidthModel:
+def build_linear_model(weights: FloatArray) -> FullWidthModel:
+    """Return the model of `weights`, of shape (class_count, dimension + 1)."""
     class_count, dimension = len(weights), weights.shape[1] - 1
     return FullWidthModel(
         Architecture(dimension, 0, class_count),

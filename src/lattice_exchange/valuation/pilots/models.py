@@ -5,11 +5,9 @@ from dataclasses import dataclass
 from typing import Self
 
 import msgspec
-import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.network import (
-    Architecture,
     get_residual_weights,
 )
 from lattice_exchange.protocol.specs import ModelKind
@@ -18,10 +16,6 @@ from lattice_exchange.valuation.pilots.coordinator import (
     PilotResult,
     decode_parameters,
 )
-from lattice_exchange.valuation.statistics.context import MarketContext
-from lattice_exchange.valuation.statistics.moments import ClassMoments
-from lattice_exchange.valuation.statistics.sketch import NoisyMoments, denoise_moments
-from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 
 
 @dataclass(frozen=True)
@@ -86,19 +80,3 @@ def build_seller_pilots(results: Iterable[PilotResult]) -> SellerPilots:
     candidates = list(results)
     best_results = (select_best_result(candidates, is_mlp=is_mlp) for is_mlp in (False, True))
     return SellerPilots(*(PilotModel.from_result(x) if x else None for x in best_results))
-
-
-def train_sketch_model(context: MarketContext, sketch: NoisyMoments) -> FullWidthModel:
-    """Return the logistic surrogate of `sketch`, shrunk towards the public reference set only."""
-    return train_moments_model(context, denoise_moments(sketch, context.reference_moments))
-
-
-def train_moments_model(context: MarketContext, moments: ClassMoments) -> FullWidthModel:
-    """Return the logistic surrogate of `moments`, with the operator's training rows."""
-    task = context.operator_task
-    weights = train_surrogate(moments, task.train, task.baseline_weights)
-    return FullWidthModel(
-        Architecture(context.dimension, 0, context.class_count),
-        weights.T.astype(np.float32).ravel(),
-        np.empty((0, context.class_count), np.float32),
-    )

@@ -25,7 +25,7 @@ def measure_operator_gain(
         )
         for logits in (task.logits, task.subset_logits)
     )
-    free_logits, rows = free.combine_models([task.logits]), context.build_input_rows(task.features)
+    free_logits, rows = free.combine_models([task.logits]), context.reserve_rows
     logits = [model.compute_logits(rows) for model in models]
     _, terms = fusion.fit_seller_models(free, free_logits, logits, class_counts, task.labels)
     decisions = free_logits + free.log_priors

@@ -71,6 +71,11 @@ class MarketContext:
         return build_reserve_task(self.reference_features, self.reference_labels, self.class_count)
 
     @cached_property
+    def reserve_rows(self) -> InputRows:
+        """The held-out rows of `reserve_task`."""
+        return self.build_input_rows(self.reserve_task.features)
+
+    @cached_property
     def reference_spans(self) -> tuple[ClassSpan, ...]:
         """Only a process that builds profiles needs them."""
         table = _build_table_inputs(self.transform, self.reference_features)

@@ -13,7 +13,7 @@ import numpy as np
 
 from lattice_exchange.models.compilation import Matrix, Vector, compile_kernel, pack_floats
 from lattice_exchange.models.kernels import add_multiple, compute_inner_product
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments, compute_matrix_roots
 from lattice_exchange.valuation.statistics.quantized_arrays import QuantizedRows
@@ -37,25 +37,37 @@ class Embedding:
 
 
 class QuantizedEmbedding(NamedTuple):
-    """An `Embedding` whose roots have 8 bits, in rows of `_ENTRIES_PER_STEP` entries."""
+    """An `Embedding` whose roots have 8 bits, in rows of `_ENTRIES_PER_STEP` entries.
+
+    Attributes:
+        root_indices: Each class's index in `roots`. The classes that a table lacks share one.
+    """
 
     means: FloatArray
     roots: QuantizedRows
+    root_indices: IntArray
     squared_norms: FloatArray
 
     @classmethod
     def from_embedding(cls, embedding: Embedding) -> Self:
         """Round `embedding`."""
         means, roots = _split_points(embedding.points)
-        groups = _group_entries(roots, _ENTRIES_PER_STEP)
-        quantized = QuantizedRows.from_values(groups, np.int8)
-        parts = means, quantized.restore_values().reshape(len(means), -1)
-        return cls(means.copy(), quantized, np.sum(np.hstack(parts) ** 2, axis=1, dtype=np.float64))
+        indices: dict[bytes, int] = {}
+        root_indices = np.array([indices.setdefault(x.tobytes(), len(indices)) for x in roots])
+        distinct_roots = roots[np.unique(root_indices, return_index=True)[1]]
+        quantized = QuantizedRows.from_values(
+            _group_entries(distinct_roots, _ENTRIES_PER_STEP), np.int8
+        )
+        points = np.hstack(
+            [means, quantized.restore_values()[root_indices].reshape(len(means), -1)]
+        )
+        squared_norms = np.sum(points**2, axis=1, dtype=np.float64)
+        return cls(means.copy(), quantized, root_indices, squared_norms)
 
     def restore_embedding(self) -> Embedding:
         """Return the rounded embedding."""
         class_count, dimension = self.means.shape
-        roots = self.roots.restore_values().reshape(class_count, -1)
+        roots = self.roots.restore_values()[self.root_indices].reshape(class_count, -1)
         points = np.hstack([self.means, roots[:, : dimension * (dimension + 1) // 2]])
         return Embedding(points, self.squared_norms)
 
@@ -96,12 +108,12 @@ def _split_differences(differences: Matrix, shares: Vector) -> tuple[FloatArray,
 
 def embed_moments(moments: ClassMoments) -> Embedding:
     """Embed `moments`. An absent class is represented by the Gaussian of all the table's rows."""
-    means, covariances = moments.means.copy(), moments.covariances.copy()
-    is_absent = moments.counts == 0
-    means[is_absent], covariances[is_absent] = moments.compute_total_moments()
+    is_listed, (total_mean, total_covariance) = moments.counts > 0, moments.compute_total_moments()
+    means = np.where(is_listed[:, None], moments.means, total_mean)
     rows, columns = np.triu_indices(means.shape[1])
+    roots = compute_matrix_roots(np.vstack([[total_covariance], moments.covariances[is_listed]]))
     # Covariances are near the identity. Subtracting it avoids cancellation in float32.
-    roots = compute_matrix_roots(covariances) - np.eye(means.shape[1])
+    roots = roots[is_listed.cumsum() * is_listed] - np.eye(means.shape[1], dtype=np.float32)
     triangles = roots[:, rows, columns] * np.where(rows == columns, 1, np.sqrt(2))
     points = np.ascontiguousarray(np.hstack([means, triangles]), dtype=np.float32)
     return Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))

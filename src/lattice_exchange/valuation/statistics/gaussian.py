@@ -28,7 +28,7 @@ def draw_fixed_rows(moments: ClassMoments, labels: IntArray, first_index: int = 
 
 def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
     """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
-    rows, factors = np.empty_like(normals), moments.compute_cholesky_factors()
+    rows, factors = np.empty_like(normals), moments.cholesky_factors
     bounds = np.searchsorted(labels, np.arange(len(moments.means) + 1)).tolist()
     for label, (start, stop) in enumerate(pairwise(bounds)):
         if stop > start:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from scipy.linalg.lapack import spotrf, ssyevd
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
@@ -46,12 +47,15 @@ class ClassMoments(ClassMeans):
         """The covariances' symmetric square roots."""
         return compute_matrix_roots(self.covariances)
 
-    def compute_cholesky_factors(self) -> FloatArray:
-        """The covariances' lower triangular factors."""
-        covariances = self.covariances.astype(np.float64)
-        floor = 1e-4 * (1 + covariances[self.counts > 0].max(initial=0))
-        covariances += floor * np.eye(self.means.shape[1])
-        return np.linalg.cholesky(covariances).astype(np.float32)
+    @cached_property
+    def cholesky_factors(self) -> FloatArray:
+        """The covariances' lower triangular factors. An absent class has zeros."""
+        labels, factors = np.flatnonzero(self.counts), np.zeros_like(self.covariances, np.float32)
+        floor = 1e-4 * (1 + max((float(self.covariances[x].max()) for x in labels), default=0))
+        floors = floor * np.eye(self.means.shape[1])
+        for label in labels:
+            factors[label] = np.linalg.cholesky(self.covariances[label] + floors)
+        return factors
 
     def compute_within_covariance(self) -> FloatArray:
         """Return the covariance of the rows about their class means."""
@@ -97,7 +101,25 @@ def rebuild_matrices(eigenvalues: FloatArray, eigenvectors: FloatArray) -> Float
     return matrices
 
 
+def decompose_matrix(matrix: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return `numpy.linalg.eigh` of one matrix, computed in float32 instead of float64."""
+    eigenvalues, eigenvectors, status = ssyevd(matrix)
+    if status:
+        raise np.linalg.LinAlgError(f"the eigendecomposition failed with {status=}")
+    return eigenvalues, eigenvectors
+
+
+def has_eigenvalues_above(matrix: FloatArray, bound: float) -> bool:
+    """Test the symmetric `matrix` by a Cholesky factorization, which is faster than `eigh`."""
+    shifted = np.array(matrix, np.float32)
+    shifted.flat[:: len(shifted) + 1] -= np.float32(bound)
+    return not spotrf(shifted.T, overwrite_a=True, clean=False)[1]
+
+
 def compute_matrix_roots(covariances: FloatArray) -> FloatArray:
     """Return symmetric square roots. Negative eigenvalues are rounding errors and count as zero."""
-    eigenvalues, eigenvectors = np.linalg.eigh(covariances)
-    return rebuild_matrices(np.sqrt(np.maximum(eigenvalues, 0)), eigenvectors)
+    roots = np.empty(covariances.shape, np.float32)
+    for index in np.ndindex(covariances.shape[:-2]):
+        eigenvalues, eigenvectors = decompose_matrix(covariances[index])
+        roots[index] = rebuild_matrices(np.sqrt(np.maximum(eigenvalues, 0)), eigenvectors)
+    return roots

@@ -50,9 +50,8 @@ class QuadraticClassifier(NamedTuple):
             biases[label, 0] = math.log(class_counts[label]) - mean @ mean / 2
             if axis_count:
                 covariance = whitening.T @ moments.covariances[label] @ whitening
-                values, axes = (
-                    x[..., ::-1][..., :axis_count] for x in eigh(covariance, driver="evd")
-                )
+                subset = dimension - axis_count, dimension - 1
+                values, axes = (x[..., ::-1] for x in eigh(covariance, subset_by_index=subset))
                 variances[label] += _EXCESS_VARIANCE_SHARE * (values - 1).clip(min=0)
                 weights[label, 1:], biases[label, 1:] = (whitening @ axes).T, -mean @ axes
         return cls(weights, biases, variances)

@@ -1,5 +1,6 @@
 """From a noisy, possibly impossible sketch to feasible class moments."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,7 +9,12 @@ from lattice_exchange.datasets.transform import MAX_ROW_NORM
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.statistics.moments import ClassMoments, rebuild_matrices
+from lattice_exchange.valuation.statistics.moments import (
+    ClassMoments,
+    decompose_matrix,
+    has_eigenvalues_above,
+    rebuild_matrices,
+)
 from lattice_exchange.valuation.types import ReleasedSketch
 
 # Model inputs have unit variance. A floor keeps every density and preconditioner finite.
@@ -142,13 +148,15 @@ def shrink_symmetric_matrix(matrix: FloatArray, noise_variance: float) -> FloatA
     (Donoho and Feldman, 2022). The others share one linear factor, from their excess energy.
     """
     dimension = len(matrix)
-    eigenvalues, eigenvectors = np.linalg.eigh(matrix.astype(np.float32))
-    bulk_variance = dimension * noise_variance
+    bulk_variance, margin = dimension * noise_variance, 1 + 3 / dimension
     # The margin covers the fluctuation of the largest noise eigenvalue.
-    is_spike = eigenvalues**2 > 4 * bulk_variance * (1 + 2 * dimension ** (-2 / 3))
+    edge = math.sqrt(4 * bulk_variance * (1 + 2 * dimension ** (-2 / 3)))
+    if has_eigenvalues_above(matrix, -edge) and has_eigenvalues_above(-matrix, -edge):
+        return shrink_vector(matrix, margin * noise_variance)
+    eigenvalues, eigenvectors = decompose_matrix(matrix)
+    is_spike = abs(eigenvalues) > edge
     shrunk = np.sign(eigenvalues) * np.sqrt(np.maximum(eigenvalues**2 - 4 * bulk_variance, 0))
     if not is_spike.all():
-        margin = 1 + 3 / dimension
         shrunk[~is_spike] = shrink_vector(eigenvalues[~is_spike], margin * bulk_variance)
     return rebuild_matrices(shrunk, eigenvectors)
 
@@ -156,7 +164,10 @@ def shrink_symmetric_matrix(matrix: FloatArray, noise_variance: float) -> FloatA
 def project_covariances(covariances: FloatArray) -> FloatArray:
     """Floor the eigenvalues at `MIN_VARIANCE` and cap each trace at the squared row norm bound."""
     max_trace = (MAX_ROW_NORM * get_input_scale(covariances.shape[-1])) ** 2
-    eigenvalues, eigenvectors = np.linalg.eigh(covariances)
-    eigenvalues = np.maximum(eigenvalues, MIN_VARIANCE)
-    eigenvalues *= max_trace / np.maximum(eigenvalues.sum(axis=-1, keepdims=True), max_trace)
-    return rebuild_matrices(eigenvalues, eigenvectors).astype(np.float32)
+    projected = np.array(covariances, np.float32)
+    for matrix in projected:
+        if not has_eigenvalues_above(matrix, MIN_VARIANCE):
+            eigenvalues, eigenvectors = decompose_matrix(matrix)
+            matrix[:] = rebuild_matrices(np.maximum(eigenvalues, MIN_VARIANCE), eigenvectors)
+        matrix *= max_trace / max(float(np.trace(matrix)), max_trace)
+    return projected
