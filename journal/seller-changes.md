@@ -16,6 +16,13 @@ A profile's ID hashed the segment versions and the prior, a withdrawal changed t
 | The test for copies uses the reference set as its prior | A refit repeats no test, and a candidate pair costs two fingerprints instead of two profiles |
 | A node waits 15 s instead of 3 s for a busy owner | A slow build is no longer repeated on every node |
 
+On local clusters of one node, with 32 features, on an overloaded machine:
+
+| Case | Result |
+| --- | --- |
+| One of 8 sellers of 48 classes retires, and another reissues | That one is quotable 1.7 s after its command starts, and no profile is built |
+| One of 2 sellers of 100 classes erases a record, three times | No build, and the other stays quotable. It is quotable 0.2 to 0.3 s after its new commitment is listed. With the clinic's proof, it is out of quotes for 3.7, 1.5 and 2.6 s |
+
 ## Rejected on paper
 
 - **No market prior.** It is worth [over a point](estimator.md) on wide features, and the estimator is calibrated with it.
