@@ -61,7 +61,7 @@ class QuantizedEmbedding(NamedTuple):
         points = np.hstack(
             [means, quantized.restore_values()[root_indices].reshape(len(means), -1)]
         )
-        squared_norms = np.sum(points**2, axis=1, dtype=np.float64)
+        squared_norms = np.asarray(np.sum(points**2, axis=1, dtype=np.float64))
         return cls(means.copy(), quantized, root_indices, squared_norms)
 
     def restore_embedding(self) -> Embedding:
