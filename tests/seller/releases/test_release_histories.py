@@ -193,9 +193,19 @@ class History:
         fields |= {} if purpose == "pilot" else {"buyer_id": "buyer"}
         request = build_open_request(derive_table_id(segment_ids), pilot_id, **fields)
         assert isinstance(self.gateway.send_request(request), TrainingOpened)
+        session = self.state.get_document(TrainingSession, pilot_id)
+        rhos_before = self.list_spent_rhos(session)
         update = self.gateway.send_request(build_round_request(0, pilot_id))
         assert isinstance(update, TrainingUpdate)
+        # The totals include counts and tests, which would hide a charge that is too low.
+        charged_rhos = self.list_spent_rhos(session) - rhos_before
+        assert (charged_rhos * 1.001 >= session.rho * np.array(session.cost_shares)).all()
         self.record_release(self.state.get_document(TrainingSession, pilot_id), segment_ids)
+
+    def list_spent_rhos(self, session):
+        budget = Accountant(self.state).get_budget()
+        entries = (budget.get_spending(key, session.request.purpose) for key in session.batch_ids)
+        return np.array([get_rho(entry.divergences, budget.order) for entry in entries])
 
     def run_job(self):
         self.run_pilot("training")
