@@ -1,15 +1,26 @@
 """The budget that a node keeps for one change of encoder."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.protocol.gateway.seller_messages import Welcome
+from lattice_exchange.seller.records.changes.schema_change import change_schema
 from lattice_exchange.seller.state.accountant import Accountant
 from testing.cli import run_lattice_json
-from tests.seller.harness import add_new_records, add_selection, erase_selection, list_batch_ids
+from tests.seller.harness import (
+    add_new_records,
+    add_selection,
+    erase_selection,
+    list_batch_ids,
+    sample_records,
+    write_selection,
+)
 from tests.seller.records.test_appends import spend_remaining_budget
 from tests.seller.records.test_exports import write_format_4
 from tests.seller.records.test_schema_change import ALL_ROWS, NEW_SCHEMA, move_selection
+from tests.seller.releases.test_release_histories import SECOND_SCHEMA
 
 
 def test_second_listing_has_the_reserve_whatever_the_exchange_has_spent(
@@ -38,6 +49,34 @@ def test_second_listing_has_the_reserve_whatever_the_exchange_has_spent(
         (after,) = clinic.list_budgets()
     assert after.reserve_rho == 0
     assert 9 < after.spent_epsilon <= 10
+
+
+def test_reserve_pays_for_a_batch_whose_rare_class_reached_a_later_segment(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        features, _ = sample_records(10_000, seed=1)
+        rows, labels = np.arange(10_000), np.isin(np.arange(10_000), np.r_[:25, 9_900:10_000]) * 1
+        arrays = {"labels": labels, "record_id": rows}
+        for number, export in enumerate((rows[:3_000], rows[3_000:]), start=1):
+            selected = {name: x[export] for name, x in arrays.items()}
+            add_selection(clinic.state, [], features=features[export], **selected)
+            clinic.request_commit()
+            gateway.enroll_node(number)
+        assert clinic.wait_for_listing(300).listed_count == 10_000
+        node.kill()
+        first_id, accountant = list_batch_ids(clinic.state)[0], Accountant(clinic.state)
+        spent = accountant.get_budget().get_spending(first_id, "sketch").divergences
+        source = write_selection(clinic.state, [], features=features[:, ::-1], **arrays)
+        welcome = Welcome(
+            SECOND_SCHEMA.hash, msgspec.msgpack.encode(SECOND_SCHEMA), schema_version=2
+        )
+
+        dry_run = change_schema(clinic.state, welcome, source, is_dry_run=True)
+
+        assert change_schema(clinic.state, welcome, source) == dry_run
+        assert (dry_run.relistable_count, dry_run.sketch_rho) == (10_000, 0.125)
+        assert clinic.state.get_batch(first_id).buffered_cost == pytest.approx(spent)
 
 
 def test_batch_without_a_sketch_keeps_its_reserve_in_a_change_of_schema(node, commitment_id):

@@ -1,9 +1,9 @@
 """State transitions of segments and of the listing, shared by the node and the clinic."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
-from lattice_exchange.privacy.accounting import add_curves
+from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, add_curves
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA
 from lattice_exchange.protocol.gateway.seller_messages import (
     SegmentReference,
@@ -251,14 +251,20 @@ def withdraw_listing(
 
 def end_segment(state: SellerState, sequence_number: int, problem: str | None = None) -> None:
     """Stop answering for a segment for ever. Its batches need another `commit`."""
+    end_segments(state, [sequence_number], problem)
+
+
+def end_segments(
+    state: SellerState, sequence_numbers: Iterable[int], problem: str | None = None
+) -> None:
+    """End these segments together, which leaves their batches more budget than one at a time."""
     with state.open_transaction():
-        segment = state.get_segment(sequence_number)
-        if segment.state == "ended":
-            return
-        _return_records_to_buffer(state, segment)
-        close_sessions(state, set(segment.unit_counts))
-        close_mixtures(state, set(segment.unit_counts), includes_sent=True)
-        cancel_commit(state, list(segment.unit_counts), problem)
+        segments = [x for x in map(state.get_segment, sequence_numbers) if x.state != "ended"]
+        _return_records_to_buffer(state, segments)
+        for segment in segments:
+            close_sessions(state, set(segment.unit_counts))
+            close_mixtures(state, set(segment.unit_counts), includes_sent=True)
+            cancel_commit(state, list(segment.unit_counts), problem)
 
 
 def withdraw_exports(state: SellerState, export_ids: Collection[int]) -> None:
@@ -270,9 +276,9 @@ def withdraw_exports(state: SellerState, export_ids: Collection[int]) -> None:
         return
     exports, live_segments = state.get_all(Export), state.list_segments(*LIVE_STATES)
     withdrawn = [x for x in exports if x.export_id in export_ids and not x.is_withdrawn]
+    ended = (x for export in withdrawn for x in list_segments_of_export(live_segments, export))
+    end_segments(state, sorted({segment.sequence_number for segment in ended}))
     for export in withdrawn:
-        for segment in list_segments_of_export(live_segments, export):
-            end_segment(state, segment.sequence_number)
         export.is_withdrawn = True
         state.put_document(export, export.export_id)
     remaining_ids = {export.batch_id for export in exports if not export.is_withdrawn}
@@ -302,7 +308,7 @@ def abandon_enrollment(state: SellerState, *, includes_paid_answer: bool = False
     with state.open_transaction():
         for segment in state.list_segments(*PENDING_STATES):
             if segment.segment_id is None or segment.answer_state in answer_states:
-                _return_records_to_buffer(state, segment)
+                _return_records_to_buffer(state, [segment])
                 with state.edit_settings() as settings:
                     settings.is_enrollment_requested = True
 
@@ -340,16 +346,19 @@ def _omit_erased_batches(state: SellerState, unit_counts: dict[int, int]) -> dic
     return {key: count for key, count in unit_counts.items() if key not in erased_ids}
 
 
-def _return_records_to_buffer(state: SellerState, segment: Segment) -> None:
-    segment.state = "ended"
-    state.put_document(segment, segment.sequence_number)
-    if segment.seed is None:
-        return
-    unit_limits = compute_unit_limits(state.get_all(Batch))
-    for batch in map(state.get_batch, segment.scope.source_batch_ids):
-        costs = compute_sketch_costs(segment.scope.rho, unit_limits[batch.batch_id])
-        cost = costs.verdict if segment.paid_segment_id is None else costs.answer
-        if batch.batch_id not in segment.answer_buffered_batch_ids:
-            batch.buffered_cost = add_curves(batch.buffered_cost, cost)
+def _return_records_to_buffer(state: SellerState, segments: list[Segment]) -> None:
+    """End the live `segments`. A record is in at most one, so a batch adds their largest cost."""
+    unit_limits, batch_costs = compute_unit_limits(state.get_all(Batch)), dict[int, Curve]()
+    for segment in segments:
+        segment.state = "ended"
+        state.put_document(segment, segment.sequence_number)
+        for batch_id in segment.scope.source_batch_ids if segment.seed is not None else ():
+            costs = compute_sketch_costs(segment.scope.rho, unit_limits[batch_id])
+            cost = costs.verdict if segment.paid_segment_id is None else costs.answer
+            cost = ZERO_CURVE if batch_id in segment.answer_buffered_batch_ids else cost
+            batch_costs[batch_id] = tuple(map(max, cost, batch_costs.get(batch_id, ZERO_CURVE)))
+    for batch_id, cost in batch_costs.items():
+        batch = state.get_batch(batch_id)
+        batch.buffered_cost = add_curves(batch.buffered_cost, cost)
         batch.buffered_delta += ANSWER_DELTA
-        state.put_document(batch, batch.batch_id)
+        state.put_document(batch, batch_id)

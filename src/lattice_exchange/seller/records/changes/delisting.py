@@ -72,8 +72,7 @@ class DelistingReporter:
             segments.withdraw_exports(state, self._export_ids)
             if spends_reserves:
                 reserves.spend_reserves(state)
-            for number in causes:
-                segments.end_segment(state, number)
+            segments.end_segments(state, causes)
             plan = plan_enrollment(self._store, includes_uncommitted=True)
             payable_rows = np.flatnonzero(find_payable_rows(self._store, plan))
         rows = np.concatenate([self.remaining_rows[number] for number in causes])

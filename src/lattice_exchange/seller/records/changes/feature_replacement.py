@@ -28,7 +28,7 @@ from lattice_exchange.seller.records.source_file import (
     read_full_width_rows,
 )
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.segments import end_segment
+from lattice_exchange.seller.state.segments import end_segments
 
 
 class ReplacementReport(FeatureReport, frozen=True):
@@ -78,8 +78,7 @@ def replace_features(
             with commit_index(store, index, "update", is_correction=True):
                 for export in exports:
                     state.put_document(export, export.export_id)
-                for number in ended_numbers:
-                    end_segment(state, number)
+                end_segments(state, ended_numbers)
     return ReplacementReport(
         replaced_count=len(rows),
         unchanged_count=int(match.is_stored.sum()) - len(rows),

@@ -172,8 +172,7 @@ def _predict_delisting(old_store: RecordStore) -> Delisting:
 
 
 def _commit_schema(state: SellerState, welcome: Welcome, measured: list[Export]) -> None:
-    for segment in state.list_segments(*LIVE_STATES):
-        segments.end_segment(state, segment.sequence_number)
+    segments.end_segments(state, [x.sequence_number for x in state.list_segments(*LIVE_STATES)])
     segments.withdraw_listing(state)
     reserves.spend_reserves(state)
     scales = {x.export_id: (x.magnitude, x.mean_excess) for x in measured}
