@@ -7,6 +7,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Groups in the archive, and the rate of backups](archived-groups.md)
 - [One store, and one durability rule](one-durability-rule.md)
 - [An independent review of the archive](archive-review.md)
+- [Review of the open batch and the reserve](open-batch-review.md)
 - [Archive repair, repurchases and unsent seeds](fault-repairs.md)
 - [The audit protocol](audit-protocol.md)
 - [The direction of an outcome audit's updates](audit-alignment.md)
