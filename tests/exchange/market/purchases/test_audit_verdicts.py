@@ -162,15 +162,20 @@ async def test_pilots_are_not_sold_without_approval(market):
 
 @run_with_market()
 async def test_restored_pilots_are_sold_before_the_fallback_refresh(market):
-    """The harness runs no fallback refresh, so only the heartbeat can update the snapshot."""
-    (seller, _), cache = await add_piloted_seller(market), market.nodes[0].market_caches.get_cache()
+    """The harness runs no fallback refresh, so only the heartbeat can start the entry's load."""
+    (seller, _), node = await add_piloted_seller(market), market.nodes[0]
+    cache, update_request = node.market_caches.get_cache(), node._has_market_changed
     seller.policy = harness.NO_PILOTS
     assert await count_offered_pilots(market, seller) == 0
+    update_request.clear()
 
     seller.policy = messages.Policy()
 
     async with asyncio.timeout(30):
-        await wait_until(lambda: cache.snapshot.profiles[seller.seller_id].inputs.solo_pilot_ids)
+        while not cache.snapshot.profiles[seller.seller_id].inputs.solo_pilot_ids:
+            await update_request.wait()
+            update_request.clear()
+            await cache.update_snapshot()
     assert await count_offered_pilots(market, seller) == 2
 
 
