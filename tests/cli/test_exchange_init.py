@@ -26,7 +26,7 @@ from testing.cli import call_lattice
 def initialize_node(tmp_path):
     call_lattice("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db2")
 
-    def run_command(node_id, *options, host="node0"):
+    def run_command(node_id, *options, host="exchange-a"):
         arguments = ("exchange", "init", node_id, "--directory", tmp_path, "--host", host)
         return call_lattice(*arguments, *options)
 
@@ -206,7 +206,14 @@ def test_short_operator_key_is_refused_for_the_first_node(tmp_path, key_length):
     (tmp_path / "keys" / "operator-api-key").write_text(key_length * "k")
 
     result = call_lattice(
-        "exchange", "init", "node-0", "--directory", tmp_path, "--host", "node0", "--no-archive"
+        "exchange",
+        "init",
+        "node-0",
+        "--directory",
+        tmp_path,
+        "--host",
+        "exchange-a",
+        "--no-archive",
     )
 
     assert "at least 32 characters" in result.stderr
@@ -306,7 +313,7 @@ def test_derivation_key_that_is_the_root_key_is_replaced_once(initialize_node, t
 
 def test_new_market_needs_an_archive_or_its_explicit_omission(tmp_path):
     def run_init(node_id, *options):
-        arguments = (node_id, "--directory", tmp_path, "--host", "node0", *options)
+        arguments = (node_id, "--directory", tmp_path, "--host", "exchange-a", *options)
         return call_lattice("exchange", "init", *arguments)
 
     archive_option = ("--archive", tmp_path / "archive")

@@ -182,6 +182,23 @@ async def test_earlier_state_does_not_undo_an_erasure(groups, tmp_path, source, 
         assert await restored.get_groups([parse_group_id(name)]) == {}
 
 
+async def test_restore_to_new_disks_recreates_the_tombstones(groups, tmp_path):
+    name = await add_group(groups, b"rows")
+    await write_backup(groups.store, backup := tmp_path / "backup")
+    await delete_group(groups, name)
+    await write_backup(groups.store, archive := tmp_path / "archive")
+    config = write_config(tmp_path, "second", archive="archive")
+    assert (await invoke_command("restore", *config)).exit_code == 0
+    shutil.rmtree(archive)
+    shutil.copytree(tmp_path / "second.sqlite3.objects", tmp_path / "third.sqlite3.objects")
+    config = write_config(tmp_path, "third", archive="archive")
+
+    result = await invoke_command("restore", backup, "--ignore-archive", *config)
+
+    assert result.exit_code == 0, result.output
+    assert list_files(tmp_path / "third.sqlite3.objects", name) == []
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("file_index", [0, 1], ids=["object", "key"])
 async def test_loss_on_either_side_is_reported_and_repaired(

@@ -22,7 +22,7 @@ from lattice_exchange.recovery.archive.concurrency import (
     CONCURRENT_REQUEST_COUNT,
     process_concurrently,
 )
-from lattice_exchange.recovery.archive.groups import ArchivedGroups
+from lattice_exchange.recovery.archive.groups import ArchivedGroups, has_content
 from lattice_exchange.recovery.erasures import repeat_erasure
 from lattice_exchange.recovery.group_verification import describe_lost_group, iterate_groups
 from lattice_exchange.store.base import Store
@@ -68,13 +68,18 @@ class GroupRestorer:
         return len(await self._restore_groups(lambda x: x.group_id not in self._visited_ids))
 
     async def _apply_erasures(self) -> None:
-        """End each group that a source has erased since the restored state."""
+        """End each group that a source has erased since the restored state.
+
+        Earlier erasures are repeated too, because new disks lack their tombstones.
+        """
 
         async def check_group(group: Group) -> None:
-            if any([await archive.is_erased(group.group_id) for archive in self._sources]):
+            group_id, sources = group.group_id, self._sources
+            if group.is_erased or any([await archive.is_erased(group_id) for archive in sources]):
                 await retry_store_call(repeat_erasure, self._store, self._objects, group)
 
-        await process_concurrently(check_group, iterate_groups(self._store))
+        groups = iterate_groups(self._store, lambda group: group.is_erased or has_content(group))
+        await process_concurrently(check_group, groups)
 
     async def _restore_groups(self, is_selected: Callable[[Group], bool]) -> list[Group]:
         """Restore the groups that are selected, and return those that remain incomplete."""

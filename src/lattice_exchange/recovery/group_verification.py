@@ -3,7 +3,7 @@
 An unsold group may be missing: it reaches the archive late, and its buyer can upload it again.
 """
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from lattice_exchange.objects.base import ObjectStore
 from lattice_exchange.recovery.archive.concurrency import iterate_in_thread, process_concurrently
@@ -74,11 +74,13 @@ async def verify_archived_groups(snapshot: Snapshot, *, reads_objects: bool) -> 
     return sorted(problems)
 
 
-async def iterate_groups(store: Store) -> AsyncIterator[Group]:
-    """Yield the groups to which documents of `store` refer, without those of damaged records."""
+async def iterate_groups(
+    store: Store, is_selected: Callable[[Group], bool] = has_content
+) -> AsyncIterator[Group]:
+    """Yield the selected groups of `store`, without those of damaged records."""
     after = None
     while page := await retry_store_call(store.export_documents, after, RECORD_PREFIX):
-        for group in filter(has_content, decode_groups(page)):
+        for group in filter(is_selected, decode_groups(page)):
             yield group
         after = page[-1].key
 
