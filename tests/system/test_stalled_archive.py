@@ -107,7 +107,7 @@ def test_transfer_is_refused_only_before_its_commit(cluster, method_name, sign):
             codes = [transfer(key) for key in ("first", "second", "first", "archived")]
             assert f"first{sign}" not in list_references()
 
-        # The SDK cannot tell a node's refusal from a proxy's, so it calls both unknown.
+        # The node answers `outcome_unknown` before a commit too, so only the balance differs.
         assert codes == ["outcome_unknown"] * 3 + [None]
         wait_until(lambda: transfer("first") is None, "the transfer is confirmed")
         assert operator.get_account("b0001").available_cents == expected_cents
