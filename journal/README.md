@@ -40,6 +40,7 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [What limits the estimate](estimator-limits.md)
 - [Fault testing](fault-testing.md)
 - [An independent check of histories under faults, for 0.4.0](history-check-0.4.md)
+- [An independent check of histories under faults, for 0.6.0](history-check-0.6.md)
 - [Review of what 0.4.0 replaced and left](design-review-0.4.md)
 - [Limiting a patient in each release](patient-limits.md)
 - [The free alternative](free-alternative.md)

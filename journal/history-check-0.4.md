@@ -206,7 +206,7 @@ the later copy of chunks to the store, and a restore. `finalize-upgrade` ran und
 ## A fourth check: refunds, jobs, outcome audits, a restore, a second schema and planted records
 
 The scripts of the first three checks were outside the repository, and were lost. So a reviewer who wrote none of the product extended `testing/faults` instead:
-[its README](../testing/faults/README.md#a-full-run) has the method. No history was run twice, and [the guarantees](../docs/concepts/guarantees.md#measured-under-faults) have seeds 6 and 7.
+[its README](../testing/faults/README.md#a-full-run) has the method. No history was run twice, and [the last section](#seeds-6-and-7) has seeds 6 and 7.
 
 | Seed | 2 | 3 | 4 | 5 |
 | --- | ---: | ---: | ---: | ---: |
@@ -254,3 +254,28 @@ None was a loss or a wrong answer. The first shows a weakness, and the next thre
 
 Not checked: wrong clocks, full disks, separate machines, buyer stores, a bucket, a restore to an earlier time, imported receipts, a change of month, clinics' policies, rankings, targets,
 tasks over the store's budget, and features wider than 64. The search does not cover a seller's other network connections, or a record that is scaled or projected.
+
+## Seeds 6 and 7
+
+| `--seed`, `--seconds` | 6, 300 | 7, 280 |
+| --- | ---: | ---: |
+| Faults | 33 | 34 |
+| Recorded calls, and quotes among them | 26,918; 4,908 | 26,236; 3,338 |
+| Payments, and voided ones among them | 608; 72 | 537; 75 |
+| Full and partial refunds, from impaired builds | 97; 6 | 57; 10 |
+| Deliveries that ran a training job; payments voided by an outcome audit | 4; 2 | 7; 0 |
+| Deliveries of simulated quotes; of a second schema | 8; 53 | 7; 43 |
+| Payments refused by a key's limit; replaced signing keys | 64; 20 | 55; 16 |
+| Receipts and transfers that the restore had to keep | 518; 1,038 | 469; 943 |
+| **Lost, repeated or wrong payments, quotes and events** | **0** | **0** |
+| Payments to a seller that forged its outcome audit and passed | 0 | 10 |
+| Searched MB of sellers' traffic; of logs, store and archive | 45; 213 | 44; 205 |
+| **Sellers' records or IDs found** | **0** | **0** |
+
+The second run exits with 1 for those ten payments. The forged pilot trailed the seller's own by 1.4 points, and the audit's [tolerance](../docs/concepts/outcome-audits.md#the-verdict) was 7.3,
+and that release did not yet test the direction of the audit's updates.
+
+The search found its positive control in all four sources. It finds copies of values, IDs and their hashes, and does not measure [what noisy releases reveal](../docs/concepts/privacy.md).
+The checker reported each of 21 deliberate corruptions of the first history.
+
+Payments resumed 2.8 to 21 s after a loss of the primary.
