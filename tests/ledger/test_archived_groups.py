@@ -182,6 +182,15 @@ async def test_earlier_state_does_not_undo_an_erasure(groups, tmp_path, source, 
         assert await restored.get_groups([parse_group_id(name)]) == {}
 
 
+@pytest.mark.parametrize("settings", [{}, {"archive": "backup"}])
+async def test_restore_without_an_archive_names_the_later_payments(groups, tmp_path, settings):
+    await write_backup(groups.store, backup := tmp_path / "backup")
+
+    result = await invoke_command("restore", backup, *write_config(tmp_path, "new", **settings))
+
+    assert (result.exit_code, "any later payment" in result.stderr) == (0, not settings)
+
+
 async def test_restore_to_new_disks_recreates_the_tombstones(groups, tmp_path):
     name = await add_group(groups, b"rows")
     await write_backup(groups.store, backup := tmp_path / "backup")

@@ -199,6 +199,8 @@ def restore_backup(
         report = add_problems(report, describe_skipped_commit(saved, _parse_time(until)))
     if saved.archived_at:
         print(f"restored {saved.location} as of {format_time(saved.archived_at)}", file=sys.stderr)
+    if archive_location is None:
+        _print_progress("no `archive` is configured: any later payment needs `import-receipts`")
     _print_report(report, as_json)
 
 
