@@ -151,3 +151,5 @@ are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs
 - [Loosened bounds and deleted tests](loosened-tests.md)
 - [The fusion selects, and few mixes are estimated](fusion-selects.md)
 - [Estimates with many classes or many rows](many-classes.md)
+- [Realistic workloads, and where their time goes](workloads.md)
+- [The prototype's run at full size](full-size-prototype.md)

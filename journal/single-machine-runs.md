@@ -275,3 +275,68 @@ and 1.31 for the MLP, and every interval held.
 | 300 s at `5e5d76a`, with a quarter of the new tasks | 98% | 4 ms; 0.98 s | 0.39 s |
 
 In the longer run, memory rose from 21.7 to 22.8 GiB, and 24 payments had a median of 1.8 s and a p99 of 8.3 s.
+
+## The workloads of release 0.5.0
+
+The load generator of release 0.5.0 uses the SDK with its defaults, and privacy, TLS and audits are on. It raises the daily quotas.
+It checks every answer against its request and the catalogue: the sellers, commitments, sums, order and intervals.
+
+- **Open loop.** Poisson arrivals, at twice the rate for 2 s in every 30. Latencies run from the scheduled time.
+- **Distinct requests.** 60 buyers and 400 sellers are Zipf. A quarter are searches; the rest name 1 to 36 sellers.
+- **Tasks** cover both models, three metrics and both weightings.
+- **Churn.** 240 reissues and 360 purchases an hour. 5% of the sellers are offline or slow.
+
+| Synthetic market | Wide | Narrow |
+| --- | --- | --- |
+| Features | 768 | 64 |
+| A seller's rows | 20,000 to 500,000, with a heavy tail | 20,000 |
+| A task is replaced after | 40 quotes | 83 quotes |
+| The new task has | 2,000 to 20,000 new training rows, and new validation rows | New validation rows; one in ten also has new training rows |
+| The buyer then | Ranks all sellers, and searches | Searches; one in ten also ranks all sellers |
+
+In the wide workload, the time for the upload, the ranking and the search together is the **first answer**.
+
+## The published figures of release 0.5.0
+
+These figures are of `36b97388`. The nodes, three replicas, the sellers and the driver shared 32 AMD Zen 3 vCPUs with AVX2, and 128 GiB.
+The sellers' files were in memory (`/dev/shm`), and the others on disk. Each workload ran for two consecutive periods of five minutes.
+No run found a wrong answer.
+
+| Workload | Offered an hour | Quote p50; p99, s | Quotes refused | New task p50; p99, s | Core-ms a quote | Memory, GiB |
+| --- | ---: | --- | --- | --- | ---: | ---: |
+| Wide | 191,000 | 0.20; 0.69 | 0 of 15,902 | 4.3; 7.1 | 410 | 34 |
+| | 191,000 | 0.29; 9.2 | 0 of 15,893 | 5.3; 25 | 450 | 34 |
+| Wide, simulated | 10,500 | 20; 96 | 27 of 877 | 4.4; 11 | 11,600 | 41 |
+| | 6,200 | 7.0; 20 | 0 of 520 | 3.2; 5.6 | 9,600 | 40 |
+| Narrow | 1,001,000 | 0.17; 0.93 | 1 of 83,206 | 1.3; 3.8 | 78 | 25 |
+| | 1,003,000 | 0.17; 1.28 | 3 of 83,347 | 1.3; 4.3 | 78 | 26 |
+
+A new task's time is the first answer in the wide workload, and the upload and a search in the narrow one. Core-ms are the CPU time of all processes, new tasks included.
+
+- **Wide.** The workers took 324 of the 410 core-ms. Their largest jobs were valuation (152 ms) and training new tasks' models (148 ms). A probe of 35 s chose the rate.
+  The second period began with only 11 GiB of free disk space, after the first had taken 29. Whether that caused its delays is not known.
+- **Simulated.** At 10,500 an hour the processors were saturated, and the refusals were HTTP 429. No rate between the two was tried.
+- **Narrow.** The workers took 61 of the 78 core-ms. The refused quotes named sellers that were replacing their commitments.
+- **Settling a payment** with healthy sellers took 1.8 and 3.5 s at the median in the wide periods, and up to 25 s. In the narrow ones it took 1.4 s, and up to 5 s.
+
+## Its comparisons with earlier versions
+
+The two versions of each comparison ran alternately on one such machine. They were not repeated with `36b97388`. Semicolons separate the runs.
+
+| Workload and offered rate | | Earlier version | A commit of 0.4.0 |
+| --- | --- | --- | --- |
+| Wide, about 150,000 an hour | | 0.3.0, one run of 40 s | `655cf92a`, two of 300 s |
+| | Quote p99, s | 4.4 | 0.88; 0.84 |
+| | First answer p99, s | 44, and 33 of 36 unfinished | 10.5; 10.8, with 73 of 315 refused |
+| | Workers' core-ms a quote | 1,182 | 413; 348 |
+| Wide with 64 sellers of 20,000 rows and 12 buyers, 60,000 an hour | | 0.3.0, 40 s each | `4b463640` |
+| | Quote p99, s | 0.74; 0.83; 1.12 | 0.85; 0.75; 0.63 |
+| | First answer p99, s | 18.8; 16.9; 21.3 | 6.6; 5.9; 5.8 |
+| Narrow, about 700,000 an hour, without a burst | | 0.3.0, 20 s each | `c65c57b3` |
+| | Quote p99, s | 1.54; 0.63; 0.59 | 0.61; 0.53; 0.49 |
+| | Workers' core-ms a quote | 137; 117; 114 | 102; 94; 94 |
+| Narrow, about 95,000 an hour | | The first version, `562b8f1`, 30 s | `ce012d67` |
+| | Quote p99, s | 2.6 | 0.35 |
+| | Workers' core-ms a quote | 630 | 77 |
+
+Another wide run of 0.3.0 timed out without a result. On its own, `31b70ac3` served 151,000 wide quotes an hour for five minutes, with a p99 of 0.59 s and first answers within 7.4 s at the p99.
