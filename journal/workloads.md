@@ -39,8 +39,8 @@ Limits are means for one first answer, as `benchmarks/load/harness/limits.py` co
 | `diagnosis`, old, 40 sellers on one machine | 500; 150 | None | 76; 154; 187 | 10; 21; 54 | 583; 105; 19,000 | 55% computing, 43% idle | A search, with 1.5 times the training rows |
 | `diagnosis`, new, up to 200,000 rows | 4,000; 120 | None | 10.9; 20; 30 | 4.2; 2.7; 3.0 | 459; 88; 24,000 | 70 to 76% computing, 7% kernel, 20 to 30 MB/s sent each. Busy workers: quotes 9.5, training 4.9, simulations 3.7, screening 2.3 | 1.9 times the training rows |
 | `wide`, old, full size | 5,000; 180 | None | 25; 50; 72 | 15; 1.1; 6.9 | 236; 61; 45,000 | 67 to 81% computing. Busy workers: quotes 16, training 11. The primary's machine is 19% idle | Uploads that waited |
-| `wide`, new, full size | 5,000; 180 | None | 3.1; 4.6; 6.9 | 2.1; 0.4; 0.5 | 241; 62; 41,000 | Under 40% computing on the two that were read | MLPs with 2.4 times the rows |
-| | 10,000; 90 | One quote, one payment | 8.6; 20; 27 | 6.1; 1.0; 1.1 | 238; 62; 41,000 | 68% computing. Quotes wait mostly for the store, whose primary of 2 vCPUs is 11% idle | Uploads |
+| `wide`, new, full size | 5,000; 180 | None | 3.1; 4.6; 6.9 | 2.1; 0.4; 0.5 | 241; 62; 41,000 | 33 to 39% computing | MLPs with 2.4 times the rows |
+| | 10,000; 90 | One quote, one payment | 8.6; 20; 27 | 6.1; 1.0; 1.1 | 238; 62; 41,000 | 67 to 76% computing. Quotes wait mostly for the store, whose primary of 2 vCPUs is 11% idle | Uploads |
 | `aged`, old, 12 sellers on 8 vCPUs | 720; 120 | None | 3.8; 5.4; 5.9 | 2.4; 0.4; 0.6 | 241; 68; 12,000 | 26% computing | MLPs with 2.2 times the rows |
 
 Each minute's p99 of first answers, over all periods: old `wide` 15, 19, 109, 75; new `wide` 6.4, 7.6, 6.1, 6.4, 29, 28; new `diagnosis` 86, 42, 18, 30, 34.
@@ -71,7 +71,7 @@ Alternating runs on one machine, with the same tasks for both commits, gave thes
 With 40 sellers of `diagnosis`, `52b6bc51` took 151, 214 and 131.
 
 **What stands in the way.** Training is within 1.4 times the count for the reference training. Rankings, searches and quotes are 30 to 170 times their matrix products.
-A `diagnosis` session cost the nodes 39 CPU seconds, including those profiles. Without them it is about 23, so 32 cores saturate near 5,000 an hour.
+A `diagnosis` session cost the nodes 39 CPU seconds, including those profiles. Without their workers' time it is about 28, so 32 cores would saturate a little above 4,000 an hour.
 
 ### Enrollment
 
