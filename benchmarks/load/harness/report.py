@@ -20,6 +20,8 @@ _KINDS = (
     *("payment", "slow_seller_payment", "delivery", "deletion"),
 )
 _LISTED_ITEM_COUNT = 8
+# Servers that use more before the sample are still working, for example on abandoned requests.
+_MAX_IDLE_CORE_COUNT = 2.0
 
 
 class Report:
@@ -225,6 +227,9 @@ class Report:
         idle_rates = usage.get_server_seconds(idle) / BASELINE_SECONDS
         if not self._has_all_servers:
             yield "CPU seconds need the results of every node and replica: see `report --results`."
+            idle_rates *= math.nan
+        elif (core_count := idle_rates.sum()) > _MAX_IDLE_CORE_COUNT:
+            yield f"No CPU seconds: the servers used {core_count:.1f} cores before the sample."
             idle_rates *= math.nan
         steps, rows, cpu_seconds = defaultdict(list), [], {}
         for request in requests:
