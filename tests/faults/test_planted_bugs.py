@@ -25,7 +25,7 @@ VIOLATION_PATTERNS = {
     "cached_api_key": "api_key: .* with a replaced key",
     "suspension_not_in_ledger": "withdrawal: .* during a suspension",
     "ignored_pause": "pause: .* was during a pause",
-    "release_before_delivery": r"linearizability: get_model\(.*: not_found precedes",
+    "release_before_delivery": r"refusal: get_model\(.*: internal_error",
     "wrong_model": "delivery: the model of",
     "missing_ownership_check": "isolation: ",
 }

@@ -15,6 +15,7 @@ from websockets.exceptions import InvalidStatus
 
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.gateway import balancing, gateway, outages, router
+from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -393,7 +394,10 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await market.wait_for_reason(original, "policy_unconfirmed")
     assert (await market.pay_quote([original])).void_reason == "policy_unconfirmed"
 
-    market.configure_nodes(presence_timeout_seconds=1.0)
+    # The gateways derived their timers from the harness's timeout, and would count stalls in full.
+    for node in market.nodes:
+        node.gateway._monitor_timer = IntervalTimer(0.5)
+    market.configure_nodes(presence_timeout_seconds=2.0)
     await market.wait_for_reason(original, "second_node")
     for seller in (original, copy):
         await wait_until(lambda x=seller: messages.GatewayNotice(False, True) in x.requests)
