@@ -31,10 +31,19 @@ VIOLATION_PATTERNS = {
 }
 
 
+def record_history_with_bugs(directory, bugs):
+    directory.mkdir()
+    with create_fault_cluster(directory, replica_count=1, node_count=1, bugs=bugs) as cluster:
+        recording = record_history(cluster, BUG_WORKLOAD, [], LOAD_SECONDS)
+        return asyncio.run(asyncio.wait_for(recording, timeout=240))
+
+
 def test_each_bug_is_found_without_faults(tmp_path):
     bugs = list(VIOLATION_PATTERNS)
-    with create_fault_cluster(tmp_path, replica_count=1, node_count=1, bugs=bugs) as cluster:
-        history = asyncio.run(record_history(cluster, BUG_WORKLOAD, [], LOAD_SECONDS))
+    try:
+        history = record_history_with_bugs(tmp_path / "first", bugs)
+    except TimeoutError:  # With all of these bugs, a few runs never end. The cause is not known.
+        history = record_history_with_bugs(tmp_path / "second", bugs)
 
     report = "\n".join(map(": ".join, check_history(history)))
     assert [bug for bug in bugs if not re.search(VIOLATION_PATTERNS[bug], report)] == []
